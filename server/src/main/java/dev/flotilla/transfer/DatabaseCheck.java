@@ -32,7 +32,9 @@ final class DatabaseCheck {
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
     // A dump's tables may have been filled behind SQLite's back, so its writer vouches for nothing.
     WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
-    Integrity integrity = new Integrity(scratch, file, subject, writer, /* isDump= */ !isFile);
+    Integrity integrity =
+        new Integrity(
+            scratch, file, subject, writer.withWordsChecked(false), /* isDump= */ !isFile);
     try {
       refuseRandomRowids(scratch, file);
       removeReplicaSchema(scratch, file);
@@ -59,7 +61,7 @@ final class DatabaseCheck {
     if (file.size() > scratch.limits().databaseBytes()) {
       throw tooLarge(scratch.limits());
     }
-    FileHeader.setWriter(file, scratch.writerMark());
+    FileHeader.setWriter(file, scratch.writerMarkAfter(writer));
     return file;
   }
 

@@ -40,7 +40,7 @@ final class TransferSpace implements Closeable, TextWork.Bounds {
   private @Nullable LocalDatabase latest;
   private @Nullable DiskFile input;
   private volatile @Nullable LocalDatabase watched;
-  private Edition edition = Edition.NEWEST;
+  private int fleetLevel = Integer.MAX_VALUE;
   private long usedBytes;
   private long checkedBytes;
 
@@ -59,17 +59,25 @@ final class TransferSpace implements Closeable, TextWork.Bounds {
   }
 
   /** Call it before any work, since all of a transfer must compute in one way. */
-  TransferSpace keepingTo(int fleetLevel) {
-    edition = Edition.atLevel(fleetLevel);
+  TransferSpace keepingTo(int level) {
+    fleetLevel = level;
     return this;
   }
 
   Edition edition() {
-    return edition;
+    return Edition.atLevel(fleetLevel);
   }
 
   WriterMark writerMark() {
-    return WriterMark.of(library, edition);
+    return WriterMark.of(library, edition());
+  }
+
+  /** For an upload. Its host checks its full-text words, unless a fleet has done so already. */
+  WriterMark writerMarkAfter(WriterMark writer) {
+    return writerMark()
+        .withWordsChecked(
+            fleetLevel >= WriterMark.CHECKED_WORDS_LEVEL
+                && writer.equals(writerMark().withWordsChecked(true)));
   }
 
   Limits limits() {

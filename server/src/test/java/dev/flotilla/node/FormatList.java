@@ -47,7 +47,9 @@ final class FormatList {
     FormatList list = new FormatList();
     list.facts.add(
         "sqlite "
-            + WriterMark.of(Sqlite.load(), Edition.atLevel(Release.THIS.newestLevel())).value());
+            + WriterMark.of(Sqlite.load(), Edition.atLevel(Release.THIS.newestLevel()))
+                .withWordsChecked(true)
+                .value());
     String product = Node.class.getProtectionDomain().getCodeSource().getLocation().getPath();
     for (ClassPath.ClassInfo info :
         ClassPath.from(Node.class.getClassLoader()).getTopLevelClassesRecursive("dev.flotilla")) {

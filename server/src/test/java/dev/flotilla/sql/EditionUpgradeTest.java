@@ -2,7 +2,6 @@ package dev.flotilla.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.pages.Header;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.Sqlite;
@@ -150,28 +149,6 @@ class EditionUpgradeTest extends SessionFixture {
     level = 5;
     client.run("SELECT 1");
     assertThat(database.commits).hasSize(commits);
-  }
-
-  @Test
-  @ExpectedToFail("rows found")
-  void aTriggerDeletesTheWordsThatItComputedBefore() {
-    client.run(
-        "CREATE VIRTUAL TABLE search USING fts5 (words, content='')",
-        """
-        CREATE TRIGGER added AFTER INSERT ON t BEGIN
-          INSERT INTO search (rowid, words) VALUES (new.rowid, regexp_replace(new.answer, '\\PL', ' '));
-        END
-        """,
-        """
-        CREATE TRIGGER deleted AFTER DELETE ON t BEGIN
-          INSERT INTO search (search, rowid, words)
-          VALUES ('delete', old.rowid, regexp_replace(old.answer, '\\PL', ' '));
-        END
-        """,
-        "INSERT INTO t VALUES ('ab𫠠cd')");
-    level = 5;
-    client.run("DELETE FROM t WHERE answer = 'ab𫠠cd'");
-    assertThat(client.query("SELECT count(*) FROM search('ab')")).as("rows found").isEqualTo("0");
   }
 
   @Test

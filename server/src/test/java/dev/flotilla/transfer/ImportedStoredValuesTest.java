@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import keeps stored values that this SQLite would not compute, so writes must heed them. */
@@ -69,6 +70,25 @@ class ImportedStoredValuesTest extends SessionFixture {
     file.putInt(96, Sqlite.load().versionNumber() + 600);
 
     assertThat(importAs("a file", file.array()).query("SELECT label FROM free")).isEqualTo("3.3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"a file, 800, 0", "a file, 700, 1", "a file, 600, 1", "its dump, 800, 1"})
+  void aTriggersWordsAreInDoubtUnlessTheFileSaysThatTheyWereChecked(
+      String upload, int mark, String lists) throws IOException {
+    connect(
+        """
+        CREATE TABLE t (body); CREATE VIRTUAL TABLE search USING fts5 (words, content='');
+        CREATE TRIGGER added AFTER INSERT ON t
+        BEGIN INSERT INTO search VALUES (regexp_substr(new.body, 'a|b')); END
+        """);
+    ByteBuffer file = ByteBuffer.wrap(Bytes.concat(database.pages().toArray(byte[][]::new)));
+    file.putInt(96, Sqlite.load().versionNumber() + mark);
+
+    assertThat(
+            importAs(upload, file.array())
+                .query("SELECT count(*) FROM sqlite_schema WHERE name LIKE 'flotilla%'"))
+        .isEqualTo(lists);
   }
 
   private Client importAs(String upload, byte[] file) throws IOException {

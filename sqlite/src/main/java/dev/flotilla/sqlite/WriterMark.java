@@ -3,10 +3,15 @@ package dev.flotilla.sqlite;
 /**
  * The field of a database's header in which SQLite leaves its version. We add 700 to it, to say
  * that what was computed in the database is up to date for that version, or 600 if that was by the
- * first {@link Edition}. Release 0.3.0, in which no pattern matched a blob, added 500. Release
- * 0.2.0 missed some of what was computed, and left the plain version. No SQLite reads the field.
+ * first {@link Edition}. It is 800 if the full-text indexes that no upgrade can mend have also been
+ * listed. Release 0.3.0, in which no pattern matched a blob, added 500. Release 0.2.0 missed some
+ * of what was computed, and left the plain version. No SQLite reads the field.
  */
 public record WriterMark(int value) {
+  /** From this level on, a mark can say {@link #areWordsChecked}. */
+  public static final int CHECKED_WORDS_LEVEL = 6;
+
+  private static final int CHECKED_WITH_WORDS = 800;
   private static final int CHECKED = 700;
   private static final int CHECKED_BY_FIRST_EDITION = 600;
   private static final int CHECKED_BY_RELEASE_0_3 = 500;
@@ -23,6 +28,18 @@ public record WriterMark(int value) {
 
   public Edition edition() {
     return added() < CHECKED ? Edition.FIRST : Edition.SECOND;
+  }
+
+  /** Whether each full-text index that may hold an earlier release's words has been listed. */
+  public boolean areWordsChecked() {
+    return added() == CHECKED_WITH_WORDS;
+  }
+
+  /** Only a mark of the second edition can say so, and any other stays as it is. */
+  public WriterMark withWordsChecked(boolean areChecked) {
+    return edition() == Edition.FIRST
+        ? this
+        : new WriterMark(version() + (areChecked ? CHECKED_WITH_WORDS : CHECKED));
   }
 
   /** As SQLite writes it: 3,040,001 for 3.40.1. */

@@ -17,7 +17,7 @@ import java.util.Set;
  * A change of the schema in a database that has {@link IndexLists}, which must follow it. An index
  * leaves them once it is built anew, and that of a constraint is renamed along with its table.
  *
- * @param rebuilt the full-text index that the statement rebuilds, if that is all it does
+ * @param rebuilt the full-text index that the statement rebuilds or empties, if that is all it does
  * @param start has the runner start the tenant's statement again
  */
 record IndexListUpdate(Optional<String> rebuilt, Runnable start) implements CompoundStatement {

@@ -4,6 +4,7 @@ import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.ComputedIndexes;
+import dev.flotilla.sql.schema.DoubtfulWords;
 import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.UpgradeNeed;
@@ -20,7 +21,8 @@ import org.slf4j.LoggerFactory;
  * Brings the {@link ComputedIndexes} and {@link FullTextIndexes} of a database up to date, in one
  * transaction before any of the tenant's statements. Its commit leaves this SQLite's {@link
  * WriterMark} in page 1, so it is done once. If that transaction fails, the database opens all the
- * same, and its indexes are left to the {@link IndexBacklog}.
+ * same, and its indexes are left to the {@link IndexBacklog}. A second transaction lists any {@link
+ * DoubtfulWords}.
  */
 public final class IndexUpgrade {
 
@@ -31,6 +33,8 @@ public final class IndexUpgrade {
   private final OwnStatements sql;
   private final ComputedIndexes computed;
   private final FullTextIndexes fullText;
+  private final DoubtfulWords doubtful;
+  private UpgradeNeed need = UpgradeNeed.NONE;
 
   public IndexUpgrade(Runner runner, PipelineTerms terms) {
     this.runner = runner;
@@ -39,6 +43,7 @@ public final class IndexUpgrade {
     UpkeepSql upkeep = sql.upkeep();
     this.computed = new ComputedIndexes(upkeep, /* maySetAside= */ true);
     this.fullText = new FullTextIndexes(upkeep);
+    this.doubtful = new DoubtfulWords(upkeep);
   }
 
   /** False if the write lock is busy, and it has to be run again. */
@@ -47,15 +52,20 @@ public final class IndexUpgrade {
     boolean isPacked = runner.pack(counters);
     boolean mayWait =
         terms.isUpgradeDeferred()
-            || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
+            || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS
+            || runner.schema().upgradeNeed() == UpgradeNeed.WORDS;
     if (!isPacked && mayWait) {
       // It is not tried within a transaction, or under the stream's own settings.
       return true;
     }
     runner.setUpgrading(true);
     try {
+      boolean isDone = runIfDue();
+      if (isDone && !terms.isUpgradeDeferred() && runner.isUpgradeDue()) {
+        isDone = runIfDue();
+      }
       // With the lock busy, the first edition serves on, so that no read waits for a writer.
-      return runIfDue() || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
+      return isDone || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
     } catch (SqlFailure failure) {
       runner.rollBack();
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite; try again");
@@ -71,16 +81,13 @@ public final class IndexUpgrade {
     if (terms.isUpgradeDeferred()) {
       runner.reloadSchema();
     }
-    UpgradeNeed need = runner.schema().upgradeNeed();
-    computed.setNeed(need);
-    fullText.setOnlyPatterns(need.isOnlyForPatterns());
-    List<String> indexes =
-        Stream.concat(computed.names().stream(), fullText.names().stream()).toList();
+    need = runner.schema().upgradeNeed();
+    List<String> indexes = indexesInDoubt();
     if (indexes.isEmpty()) {
-      runner.schema().onNoIndexToUpgrade();
+      runner.schema().onNoIndexToUpgrade(need);
     }
     // Another stream may have done it meanwhile.
-    if (!runner.isUpgradeDue()) {
+    if (!runner.isUpgradeDue() || runner.schema().upgradeNeed() != need) {
       terms.endDeferral();
       return true;
     }
@@ -94,8 +101,20 @@ public final class IndexUpgrade {
     return isDone;
   }
 
+  private List<String> indexesInDoubt() {
+    if (need == UpgradeNeed.WORDS) {
+      return doubtful.suspects();
+    }
+    computed.setNeed(need);
+    fullText.setOnlyPatterns(need.isOnlyForPatterns());
+    return Stream.concat(computed.names().stream(), fullText.names().stream()).toList();
+  }
+
   /** If what the app can do itself fails, the rest is done again without it. */
   private boolean upgrade() {
+    if (need == UpgradeNeed.WORDS) {
+      return commit(() -> doubtful.leaveToOwner(doubtful.confirmed()));
+    }
     long startNanos = terms.nowNanos();
     AtomicBoolean isRespelling = new AtomicBoolean();
     try {
@@ -170,6 +189,10 @@ public final class IndexUpgrade {
 
   /** An index that an earlier upgrade has listed is still in doubt too. */
   private void noteDown() {
+    if (need == UpgradeNeed.WORDS) {
+      doubtful.leaveToOwner(doubtful.suspects());
+      return;
+    }
     List<String> all =
         Stream.of(computed.names(), fullText.names(), IndexLists.read(sql.upkeep()).all())
             .flatMap(List::stream)

@@ -107,9 +107,11 @@ public final class StaleIndexes {
 
   private static SqlFailure refusalOfSearch(String table, boolean isLeftToOwner) {
     return SQLITE_ERROR.because(
-        ("this statement would use the full-text index %s, which may hold real numbers as an older"
-                + " SQLite spelled them. %s INSERT INTO %s (%<s) VALUES ('rebuild'). To keep its"
-                + " words, drop the view that lists it, whose name starts with \"%s\"")
+        ("this statement would use the full-text index %s, which may hold words as an earlier"
+             + " release computed them. %s INSERT INTO %s (%<s) VALUES ('rebuild'). But if the app"
+             + " chooses its rows or words, give it 'delete-all', or in FTS4 create it anew, and"
+             + " fill it again. To keep its words, drop the view that lists it, whose name starts"
+             + " with \"%s\"")
             .formatted(table, advice(isLeftToOwner), Quote.name(table), IndexLists.VIEW));
   }
 

@@ -15,6 +15,7 @@ import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.Schema;
+import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.VfsFile;
 import dev.flotilla.sqlite.WriterMark;
@@ -183,8 +184,8 @@ final class DatabaseFile implements VfsFile {
     }
   }
 
-  Edition editionOfFleet() {
-    return shared.edition();
+  int fleetLevel() {
+    return shared.level().getAsInt();
   }
 
   void setUpgrading(boolean upgrading) {
@@ -290,7 +291,16 @@ final class DatabaseFile implements VfsFile {
   private int writerMark() {
     return keepsWriterMark && backing.pageCount() > 0
         ? Header.writerVersion(backing.header())
-        : WriterMark.of(shared.library(), snapshotEdition).value();
+        : WriterMark.of(shared.library(), snapshotEdition)
+            .withWordsChecked(leavesWordsChecked())
+            .value();
+  }
+
+  private boolean leavesWordsChecked() {
+    SchemaMemo schema = backing.schema();
+    return fleetLevel() >= WriterMark.CHECKED_WORDS_LEVEL
+        && (!schema.hasUncheckedWords()
+            || (isUpgrading && schema.upgradeNeed() == UpgradeNeed.WORDS));
   }
 
   @Override

@@ -18,7 +18,6 @@ import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Connection.Limit;
-import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.Lookaside;
 import dev.flotilla.sqlite.ResultCode;
@@ -85,7 +84,7 @@ public final class Runner {
   /** Whether this stream began with the very content that the last one left. */
   private boolean foundSameContent;
 
-  private Edition lastEditionOfFleet = Edition.FIRST;
+  private int lastFleetLevel;
   private long firstContentId;
   private long lastStreamNanos;
 
@@ -147,7 +146,7 @@ public final class Runner {
     runner.sandbox.attach(backing, terms, memo);
     runner.foundSameContent = runner.file.lastRead(contentId);
     runner.firstContentId = contentId;
-    runner.lastEditionOfFleet = shared.edition();
+    runner.lastFleetLevel = shared.level().getAsInt();
     if (needsNew) {
       // Its like would never take it from the pool.
       runner.sandbox.guard().spend();
@@ -397,13 +396,13 @@ public final class Runner {
   }
 
   public boolean isUpgradeDue() {
-    Edition ofFleet = file.editionOfFleet();
-    if (ofFleet != lastEditionOfFleet && !inTransaction()) {
+    int fleetLevel = file.fleetLevel();
+    if (fleetLevel != lastFleetLevel && !inTransaction()) {
       // The schema may have changed since this stream's last statement.
       reloadSchema();
-      lastEditionOfFleet = ofFleet;
+      lastFleetLevel = fleetLevel;
     }
-    return schema().isUpgradeDue(ofFleet);
+    return schema().isUpgradeDue(fleetLevel);
   }
 
   /** Whether the next transactions are an upgrade's, which computes by the fleet's edition. */

@@ -30,6 +30,7 @@ public final class SchemaMemo {
   private volatile @Nullable ConnectionPool pool;
   private volatile UpgradeNeed upgradeNeed = UpgradeNeed.NONE;
   private volatile boolean keepsFirstEdition;
+  private volatile boolean hasUncheckedWords;
   private volatile boolean hasUpgradeFailed;
   private volatile boolean hasBacklog;
   private volatile @Nullable Long backlogResumesNanos;
@@ -78,7 +79,10 @@ public final class SchemaMemo {
         backing.pageCount() == 0
             ? WriterMark.of(library)
             : new WriterMark(Header.writerVersion(backing.header()));
-    upgradeNeed = upgradeNeedOf(writer, schema, library);
+    upgradeNeed = upgradeNeedOf(writer.withWordsChecked(false), schema, library);
+    hasUncheckedWords =
+        schema.mayHaveDoubtfulWords()
+            && (!writer.areWordsChecked() || upgradeNeed == UpgradeNeed.OLDER_SQLITE);
     keepsFirstEdition = mayStoreFirstEdition(writer, schema);
     hasBacklog = schema.hasBacklog();
   }
@@ -115,16 +119,24 @@ public final class SchemaMemo {
     return keepsFirstEdition;
   }
 
+  /** Whether a commit must leave {@link UpgradeNeed#WORDS} to come. */
+  boolean hasUncheckedWords() {
+    return hasUncheckedWords;
+  }
+
   /** Whether an {@code IndexUpgrade} is due. Its commit, if it makes one, starts a new memo. */
-  boolean isUpgradeDue(Edition ofFleet) {
-    UpgradeNeed need = upgradeNeed;
-    return need == UpgradeNeed.REGULAR_EXPRESSIONS
-        ? ofFleet != Edition.FIRST
-        : need != UpgradeNeed.NONE;
+  boolean isUpgradeDue(int fleetLevel) {
+    return switch (upgradeNeed()) {
+      case NONE -> false;
+      case REGULAR_EXPRESSIONS -> Edition.atLevel(fleetLevel) != Edition.FIRST;
+      case WORDS -> fleetLevel >= WriterMark.CHECKED_WORDS_LEVEL;
+      case SECOND_LOOK, PATTERNS, OLDER_SQLITE -> true;
+    };
   }
 
   public UpgradeNeed upgradeNeed() {
-    return upgradeNeed;
+    UpgradeNeed need = upgradeNeed;
+    return need == UpgradeNeed.NONE && hasUncheckedWords ? UpgradeNeed.WORDS : need;
   }
 
   public void onUpgradeFailed() {
@@ -155,8 +167,12 @@ public final class SchemaMemo {
     hasBacklog = false;
   }
 
-  public void onNoIndexToUpgrade() {
-    keepsFirstEdition = false;
-    upgradeNeed = UpgradeNeed.NONE;
+  public void onNoIndexToUpgrade(UpgradeNeed need) {
+    if (need == UpgradeNeed.WORDS) {
+      hasUncheckedWords = false;
+    } else {
+      keepsFirstEdition = false;
+      upgradeNeed = UpgradeNeed.NONE;
+    }
   }
 }

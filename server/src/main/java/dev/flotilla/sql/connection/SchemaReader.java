@@ -60,6 +60,8 @@ final class SchemaReader {
   private boolean mayStorePatterns;
   private boolean mayStoreRegularExpressions;
   private boolean viewsHaveRegularExpressions;
+  private boolean triggersHaveRegularExpressions;
+  private boolean hasRareFts4Option;
   private boolean mayEmbedJson;
   private boolean mayIgnoreCase;
   private boolean hasBacklog;
@@ -116,6 +118,8 @@ final class SchemaReader {
     });
     ImmutableSet<String> virtualTables = found.build();
     boolean plain = virtualTables.isEmpty() && pagesRead.isEmpty();
+    boolean hasRegularExpressions =
+        mayStoreRegularExpressions || viewsHaveRegularExpressions || triggersHaveRegularExpressions;
     return new Schema(
         plain ? hasher.hash() : null,
         virtualTables,
@@ -125,6 +129,7 @@ final class SchemaReader {
         mayJoinByName,
         mayStorePatterns,
         mayStoreRegularExpressions || (viewsHaveRegularExpressions && !virtualTables.isEmpty()),
+        hasRareFts4Option || (hasRegularExpressions && !virtualTables.isEmpty()),
         mayEmbedJson,
         mayIgnoreCase,
         ImmutableSortedSet.copyOf(String.CASE_INSENSITIVE_ORDER, withStored),
@@ -175,6 +180,9 @@ final class SchemaReader {
     }
     functions.addAll(AddedFunctions.ALL.mentionedIn(text));
     viewsHaveRegularExpressions |= kind.equals("view") && text.contains("REGEXP");
+    triggersHaveRegularExpressions |= kind.equals("trigger") && text.contains("REGEXP");
+    hasRareFts4Option |=
+        definition.isVirtualTable() && (text.contains("MATCHINFO") || text.contains("LANGUAGEID"));
     mayIgnoreCase |= text.contains("NOCASE");
     hasBacklog |= kind.equals("view") && IndexLists.isList(text);
     if (kind.equals("trigger") && text.contains("'DELETE'")) {

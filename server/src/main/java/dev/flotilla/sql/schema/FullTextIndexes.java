@@ -25,6 +25,9 @@ public final class FullTextIndexes {
   private static final Pattern TEXT_IS_THE_APPS =
       Pattern.compile("(?i)c|co|con|cont|conte|conten|content|uncompress");
 
+  /** With these, FTS4 does not tell a search all words of a row. */
+  private static final Pattern HIDES_ROWS = Pattern.compile("(?i)matchinfo|languageid");
+
   private static final String TWIN = "flotilla: twin";
   private static final String WORDS = "main.\"flotilla: words\"";
   private static final String TWIN_WORDS = "main.\"flotilla: twin words\"";
@@ -36,10 +39,16 @@ public final class FullTextIndexes {
    * @param module its definition from USING on
    * @param keepsContent false if its text is in a table of the user's, or nowhere, or takes a
    *     function of the user's to read
+   * @param canCompareRows whether a row's words can be compared with those of its text
    * @param unindexed the quoted names of the FTS5 columns that give no words
    */
   public record Table(
-      String name, String module, boolean isFts5, boolean keepsContent, List<String> unindexed) {}
+      String name,
+      String module,
+      boolean isFts5,
+      boolean keepsContent,
+      boolean canCompareRows,
+      List<String> unindexed) {}
 
   private final UpkeepSql sql;
 
@@ -92,17 +101,20 @@ public final class FullTextIndexes {
     tokens.next();
     String kind = Ascii.toLowerCase(SqlTokens.unquote(tokens.next()));
     boolean keepsContent = true;
+    boolean canCompareRows = true;
     List<String> unindexed = new ArrayList<>();
     while (tokens.skip("(") || tokens.skip(",")) {
       String first = tokens.isAt(",") ? "" : tokens.next();
       keepsContent &= !(tokens.isAt("=") && TEXT_IS_THE_APPS.matcher(first).matches());
+      canCompareRows &= !(tokens.isAt("=") && HIDES_ROWS.matcher(first).matches());
       if (tokens.isAt("UNINDEXED")) {
         unindexed.add(tally.add(Quote.name(SqlTokens.unquote(first))));
       }
       tokens.skipItem();
     }
     return kind.matches("fts[345]")
-        ? Optional.of(new Table(name, module, kind.equals("fts5"), keepsContent, unindexed))
+        ? Optional.of(
+            new Table(name, module, kind.equals("fts5"), keepsContent, canCompareRows, unindexed))
         : Optional.empty();
   }
 
@@ -127,7 +139,7 @@ public final class FullTextIndexes {
         .write(sql);
   }
 
-  /** The table, in lower case, to which a statement gives the command {@code 'rebuild'}. */
+  /** The table, in lower case, that a statement gives {@code 'rebuild'} or {@code 'delete-all'}. */
   public static Optional<String> rebuiltBy(String statement) {
     SqlTokens tokens = SqlTokens.ofStatement(statement);
     if (!tokens.skip("INSERT", "INTO")) {
@@ -137,7 +149,9 @@ public final class FullTextIndexes {
     String table = first.equals("main") && tokens.skip(".") ? tokens.nextName() : first;
     return tokens.skip("(")
             && tokens.nextName().equals(table)
-            && tokens.skip(")", "VALUES", "(", "'rebuild'", ")")
+            && tokens.skip(")", "VALUES", "(")
+            && (tokens.skip("'rebuild'") || tokens.skip("'delete-all'"))
+            && tokens.skip(")")
         ? Optional.of(table)
         : Optional.empty();
   }
@@ -180,6 +194,11 @@ public final class FullTextIndexes {
     } else {
       respellRows(table, withLongReals(table, inText));
     }
+  }
+
+  /** Whether it disagrees with its text, and that has a real which was once spelled otherwise. */
+  boolean mayHoldOldReals(Table table) {
+    return hasLongReals(table, getsRealsAsText(table)) && !isSound(table);
   }
 
   /** Whether its text depends on how reals are spelled, as that of a view or virtual column may. */

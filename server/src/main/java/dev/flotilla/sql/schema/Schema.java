@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param mayStorePatterns whether the text of any table or index says {@code LIKE} or {@code GLOB}
  * @param mayStoreRegularExpressions whether any such text says {@code REGEXP}, or that of a view
  *     which a virtual table may read
+ * @param mayHaveDoubtfulWords false if it surely has no {@link DoubtfulWords}
  * @param mayEmbedJson whether a table or an index names a function that tells JSON from other text
  * @param mayIgnoreCase whether the text of anything says {@code NOCASE}
  * @param withStored the tables whose text says {@code STORED}, in any case
@@ -39,6 +40,7 @@ public record Schema(
     boolean mayJoinByName,
     boolean mayStorePatterns,
     boolean mayStoreRegularExpressions,
+    boolean mayHaveDoubtfulWords,
     boolean mayEmbedJson,
     boolean mayIgnoreCase,
     ImmutableSortedSet<String> withStored,
@@ -53,6 +55,7 @@ public record Schema(
           ImmutableSet.of(),
           ImmutableSet.of(),
           ImmutableSet.of(),
+          true,
           true,
           true,
           true,

@@ -12,7 +12,9 @@ public enum UpgradeNeed {
   PATTERNS,
   /** Its regular expressions were computed by their first edition, and nothing else is in doubt. */
   REGULAR_EXPRESSIONS,
-  OLDER_SQLITE;
+  OLDER_SQLITE,
+  /** All else is up to date, but it may have {@link DoubtfulWords}. This follows any other need. */
+  WORDS;
 
   public boolean isOnlyForPatterns() {
     return this == PATTERNS || this == REGULAR_EXPRESSIONS;

@@ -458,7 +458,9 @@ class IndexUpgradeTest extends SessionFixture {
           .isEqualTo("1,3,4,5");
     }
     assertThat(client.query("SELECT total_changes(), last_insert_rowid()")).isEqualTo("0|0");
-    assertThat(client.query(found.formatted("uncounted", "8"))).isEqualTo("1,3,4,6");
+    assertThat(client.error(found.formatted("uncounted", "8"))).contains("fill it again");
+    client.run("INSERT INTO uncounted (uncounted) VALUES ('rebuild')");
+    assertThat(client.query(found.formatted("uncounted", "7999*"))).isEqualTo("1,2,3,4,6");
     assertThat(client.query(found.formatted("mixed", "79*"))).isEqualTo("1,6");
     for (String table : List.of("virtual4", "virtual5")) {
       assertThat(client.query(found.formatted(table, "79999999999999993")))

@@ -98,7 +98,7 @@ class StaleIndexesTest extends SessionFixture {
     client.run("SELECT * FROM json_each('[1]')", "ALTER TABLE old RENAME TO Notes");
 
     String refusal = client.error(search);
-    client.run(refusal.substring(refusal.indexOf("INSERT"), refusal.indexOf(". To keep")));
+    client.run(refusal.substring(refusal.indexOf("INSERT"), refusal.indexOf(". But if")));
 
     assertThat(client.query(search)).isEqualTo("1");
     assertThat(client.query(LISTS)).isEmpty();
