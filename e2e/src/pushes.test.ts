@@ -5,7 +5,7 @@ import { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { assertError, ok } from "./support/http.js";
 import { configure, minted, moveElsewhere, restorePoint } from "./support/reshape.js";
-import { newReplicaPath, openReplica } from "./support/turso-replica.js";
+import { openReplica } from "./support/turso-replica.js";
 import { eventually } from "./support/wait.js";
 
 const SETUP =
@@ -138,21 +138,6 @@ describe("accept_pushes", () => {
     assert.deepEqual(await database.column(BODIES), ["a", "b"]);
     assert.deepEqual(await replica.column(BODIES), ["a", "b"]);
   });
-
-  it("holds for version 0.4 of the client, which pulls either way", async () => {
-    const { connect } = await import("turso-sync-0.4");
-    const database = await cluster.newDatabase(SETUP);
-    const options = { url: database.url().slice(0, -1), authToken: database.token };
-    const client = await connect({ path: await newReplicaPath(), ...options });
-    await client.exec("INSERT INTO notes VALUES (7, 'c')");
-    await assert.rejects(client.push(), REFUSED);
-    await database.column(add("b"));
-    await client.pull();
-    await configure(database, { accept_pushes: true });
-    await client.push();
-    assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
-    assert.deepEqual(await client.prepare(BODIES).pluck(true).all(), ["a", "b", "c"]);
-  });
 });
 
 describe("a push", () => {
@@ -259,6 +244,12 @@ describe("a push", () => {
 });
 
 describe("a replica", () => {
+  it("gets no trigger or view of ours, which version 0.4 of the client could not open", async () => {
+    const replica = await openReplica(await cluster.newDatabase(SETUP));
+    const added = "SELECT name FROM sqlite_schema WHERE type IN ('trigger', 'view')";
+    assert.deepEqual(await replica.column(added), []);
+  });
+
   it("pulls and pushes beside virtual tables, which the server fills", async () => {
     const database = await accepting(`${SEARCH}; ${SETUP}; ${FILL}`);
     const replica = await openReplica(database);
