@@ -161,7 +161,7 @@ public final class Roles {
     directory.start();
     quotas.start();
     if (replica != null) {
-      Relay relay = new Relay(context, shards);
+      Relay relay = new Relay(context, shards, replica::account);
       replica.onAccountEntry(relay::onAccountEntry);
       relay.start();
     }

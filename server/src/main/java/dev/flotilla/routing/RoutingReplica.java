@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The routing role: the whole catalog on this node's disk. The sequencer pushes entries to it, and
@@ -84,10 +85,12 @@ public final class RoutingReplica {
     Futures.on(
         context.loop(),
         freshness.firstCurrent().thenCompose(_ -> search.suspendedAccounts()),
-        ids ->
-            ids.stream()
-                .flatMap(id -> Stream.ofNullable(log.map().publishedAccounts().account(id)))
-                .forEach(listener));
+        ids -> ids.stream().flatMap(id -> Stream.ofNullable(account(id))).forEach(listener));
+  }
+
+  /** The last published entry about an account, or null. */
+  public @Nullable Entry account(long id) {
+    return log.map().publishedAccounts().account(id);
   }
 
   public void start() {

@@ -152,8 +152,9 @@ public final class QuotaWatcher implements Quotas {
 
   private void askRelay() {
     long askedNanos = context.loop().nanoTime();
+    QuotaVersions question = known.clone().addAllSuspendedByNotice(notices.accounts()).build();
     relays
-        .call(RelayCalls.QUOTAS, known.build(), QuotaNews::getStale)
+        .call(RelayCalls.QUOTAS, question, QuotaNews::getStale)
         .thenAccept(news -> hear(news, askedNanos));
     context.loop().schedule(context.loop().untilTick(PERIOD), this::askRelay);
   }

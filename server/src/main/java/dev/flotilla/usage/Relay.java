@@ -3,6 +3,7 @@ package dev.flotilla.usage;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.Empty;
+import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Loop;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Stands between a site's nodes and the ledger, so that the ledger's calls follow the number of
@@ -39,12 +42,15 @@ public final class Relay {
   private final NodeContext context;
   private final Loop loop;
   private final ShardClient shards;
+  private final LongFunction<@Nullable Entry> accounts;
   private final Map<Integer, Line> lines = new TreeMap<>();
   private final SuspensionNotices notices;
   private long usedUntilNanos;
   private long wokenNanos;
 
-  public Relay(NodeContext context, ShardClient shards) {
+  /** {@code accounts} gives the last entry about an account that the catalog has published here. */
+  public Relay(NodeContext context, ShardClient shards, LongFunction<@Nullable Entry> accounts) {
+    this.accounts = accounts;
     this.context = context;
     this.loop = context.loop();
     this.shards = shards;
@@ -62,7 +68,7 @@ public final class Relay {
 
   /** Call it with each entry about an account that this node's routing replica publishes. */
   public void onAccountEntry(Entry entry) {
-    notices.add(entry);
+    notices.add(SuspensionNotices.noticeOf(entry));
   }
 
   private Line line(int ledgerShard) {
@@ -114,6 +120,13 @@ public final class Relay {
         news.setStale(true);
       }
     });
+    // A relay that has restarted has no notice of an end, so the asker names what it waits for.
+    for (long account : known.getSuspendedByNoticeList()) {
+      Entry latest = accounts.apply(account);
+      if (latest != null && !AccountMap.isSuspended(latest.getAccount())) {
+        news.addNotices(SuspensionNotices.noticeOf(latest));
+      }
+    }
     return news.build();
   }
 

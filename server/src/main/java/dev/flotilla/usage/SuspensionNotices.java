@@ -23,15 +23,14 @@ final class SuspensionNotices {
     this.loop = loop;
   }
 
-  void add(Entry entry) {
+  static SuspensionNotice noticeOf(Entry entry) {
     Account account = entry.getAccount();
-    add(
-        SuspensionNotice.newBuilder()
-            .setAccount(account.getId())
-            .setLedgerShard(account.getLedgerShard())
-            .setSequence(entry.getSequence())
-            .setSuspended(AccountMap.isSuspended(account))
-            .build());
+    return SuspensionNotice.newBuilder()
+        .setAccount(account.getId())
+        .setLedgerShard(account.getLedgerShard())
+        .setSequence(entry.getSequence())
+        .setSuspended(AccountMap.isSuspended(account))
+        .build();
   }
 
   /** The end of a suspension is kept only to outweigh its notice, which others may still send. */
@@ -49,6 +48,11 @@ final class SuspensionNotices {
     byAccount
         .values()
         .removeIf(it -> it.notice.getLedgerShard() == ledgerShard && it.nanos - beforeNanos < 0);
+  }
+
+  /** The accounts that are suspended by these notices. */
+  List<Long> accounts() {
+    return byAccount.keySet().stream().filter(this::suspend).sorted().toList();
   }
 
   List<SuspensionNotice> of(int ledgerShard) {

@@ -63,7 +63,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
 
   LedgerRig() {
     for (String relay : List.of("relay-1", "relay-2")) {
-      world.machine(relay).boot(it -> new Relay(it, new ShardClient(it, this)).start());
+      world.machine(relay).boot(it -> new Relay(it, new ShardClient(it, this), _ -> null).start());
     }
     world
         .machine("ledger")

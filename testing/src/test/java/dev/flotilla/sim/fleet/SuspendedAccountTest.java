@@ -143,6 +143,33 @@ class SuspendedAccountTest extends JobsRig {
     world.await(export(route));
   }
 
+  @Test
+  void andHearsOfAnEndThatCameWhileItsRoutingReplicasWereRestarting() {
+    Route route = cutOffFromLedger();
+    List<Machine> members = membersOf(route.getShard());
+    String leader = leaderOf(route);
+    // The leader's only relay is another node, which forgets its notices.
+    Machine relay = members.stream().filter(it -> !it.name().equals(leader)).findFirst().get();
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof QuotaNews
+                && it.to().equals(leader)
+                && !it.from().equals(relay.name()));
+    setSuspended(true);
+    world.runFor(ofSeconds(10));
+    assertForbidden(export(route));
+
+    client = world.machine(leader);
+    relay.crash();
+    setSuspended(false);
+    relay.restart();
+    world.runFor(ofSeconds(20));
+
+    world.await(export(route));
+    assertThat(leaderOf(route)).isEqualTo(leader);
+  }
+
   /** Gives the route of a database in the region that is cut off. */
   private Route cutOffFromLedger() {
     fleet.close();
