@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import { assertError, call, ok } from "../support/http.js";
 import { isWaiting, times } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
@@ -106,6 +107,26 @@ describe("streams", () => {
     assert.match(message, /unknown/);
     assert.doesNotMatch(message, /rolled back/);
     assert.deepEqual(await database.column("SELECT n FROM counter"), [1]);
+  });
+
+  it("give 409 to a keyed transaction that is run again and was shown other row ids", async () => {
+    const database = await cluster.newDatabase(COUNTER);
+    const send = (key: string, baton: string | null, ...texts: string[]) =>
+      call<{ baton: string }>(`${database.url()}v3/pipeline`, {
+        token: database.token,
+        headers: { "idempotency-key": key },
+        body: { baton, requests: texts.map((sql) => ({ type: "execute", stmt: { sql } })) },
+      });
+    const run = async (key: string, sql: string) => {
+      const { baton } = ok(await send(`write-${key}`, null, "BEGIN", sql));
+      return send(`commit-${key}`, baton, "COMMIT");
+    };
+
+    ok(await run("same", "UPDATE counter SET n = n + 1"));
+    ok(await run("same", "UPDATE counter SET n = n + 1"));
+    ok(await run("other", "INSERT INTO counter VALUES (7)"));
+    assertError(await run("other", "INSERT INTO counter VALUES (7)"), 409, /committed before/);
+    assert.deepEqual(await database.column("SELECT n FROM counter"), [1, 7]);
   });
 
   it("see another stream's migration", async () => {

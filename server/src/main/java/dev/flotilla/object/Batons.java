@@ -43,7 +43,7 @@ final class Batons {
     context.random().nextBytes(secret);
     stream.issuedNanos = context.loop().nanoTime();
     Baton.Builder baton = Baton.newBuilder().setSecret(ByteString.copyFrom(secret));
-    baton.setContext(stream.context).setScope(stream.scope);
+    baton.setContext(stream.context).setAnswers(stream.answers).setScope(stream.scope);
     if (last != null && stream.connection == null) {
       baton.setStream(last.stream()).setTurn(last.number() + 1);
     }
@@ -100,7 +100,7 @@ final class Batons {
 
   /** See {@link Baton}. */
   static long contextOf(String text) {
-    return text.isEmpty() || BatonMarks.in(text).isNew() ? 0 : parse(text).getContext();
+    return contentOf(text).getContext();
   }
 
   /** The same of stored SQL. */
@@ -109,6 +109,15 @@ final class Batons {
             .mapToLong(it -> hash(it.getKey() + " " + it.getValue()))
             .sum()
         | 1;
+  }
+
+  /** See {@link Baton}. */
+  static long answersOf(String text) {
+    return contentOf(text).getAnswers();
+  }
+
+  private static Baton contentOf(String text) {
+    return text.isEmpty() || BatonMarks.in(text).isNew() ? Baton.getDefaultInstance() : parse(text);
   }
 
   static long hash(String text) {

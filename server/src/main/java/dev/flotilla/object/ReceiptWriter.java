@@ -73,6 +73,10 @@ final class ReceiptWriter {
       if (context != 0) {
         WireWriter.fixed(out, Receipt.CONTEXT_FIELD_NUMBER, context);
       }
+      long answers = Batons.answersOf(call.baton);
+      if (answers != 0) {
+        WireWriter.fixed(out, Receipt.ANSWERS_FIELD_NUMBER, answers);
+      }
       if (!call.baton.isEmpty()) {
         WireWriter.fixed(out, Receipt.BATON_FIELD_NUMBER, Batons.hash(call.baton));
       }

@@ -84,6 +84,11 @@ public final class Repeats {
     return Batons.contextOf(baton);
   }
 
+  /** A hash of what a baton's transaction has shown its client, or 0. */
+  public static long answersOf(String baton) {
+    return Batons.answersOf(baton);
+  }
+
   /** See {@link IdleStreams#batonForRepeat}. */
   public String batonForRepeat(QueryCall repeat, Receipt first, String left) {
     return streams.batonForRepeat(repeat, first, left);

@@ -36,6 +36,9 @@ final class Stream {
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
 
+  /** The {@link AnswerDigest} of its open transaction, or 0. */
+  long answers;
+
   /** The {@link dev.flotilla.protocol.TableScope} of its last request, which its baton carries. */
   long scope;
 

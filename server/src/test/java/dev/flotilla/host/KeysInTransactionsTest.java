@@ -8,12 +8,18 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Idempotency keys on requests that write, and leave the COMMIT to a later one. */
 class KeysInTransactionsTest extends OneDatabase {
+  @BeforeEach
+  void finalizeLevel() {
+    raiseLevel();
+  }
+
   @Test
   void aKeyCountsThoughItsCommitHasNone() {
     rig.run(commit(run(begin(), "job", INSERT), ""));
@@ -107,11 +113,32 @@ class KeysInTransactionsTest extends OneDatabase {
 
   @Test
   void aTransactionWithAKeyOnEveryRequestGetsTheFirstAnswerToItsCommit() {
-    Answer first = rig.run(commit(run(run("", "begin", "BEGIN"), "job", INSERT), "commit"));
+    rig.run(database, "INSERT INTO t VALUES (0)");
+    String write = "UPDATE t SET v = v + 1";
+    Answer first = rig.run(commit(run(run("", "begin", "BEGIN"), "job", write), "commit"));
 
-    assertThat(rig.run(commit(run(run("", "begin", "BEGIN"), "job", INSERT), "commit")))
+    assertThat(rig.run(commit(run(run("", "begin", "BEGIN"), "job", write), "commit")))
         .isEqualTo(first);
-    assertThat(rig.number(database, COUNT)).isOne();
+    assertThat(rig.number(database, "SELECT v FROM t")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {INSERT, COUNT, "UPDATE t SET v = 2 WHERE v = 0", "SELECT random()"})
+  void butASecondRunThatWasShownOtherAnswersGets409(String sql) {
+    rig.run(database, "INSERT INTO t VALUES (0)");
+    // It shows the same in both runs, so only the other statement makes the difference.
+    String write = "INSERT OR REPLACE INTO t (rowid, v) VALUES (9, 9)";
+    Query.Builder commit = commit(run(run(begin(), "one", sql), "two", write), "commit");
+    Answer first = rig.run(commit);
+    long rows = rig.number(database, COUNT);
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(failure(commit(run(run(begin(), "one", sql), "two", write), "commit")))
+        .isEqualTo(Code.CONFLICT);
+    assertThat(rig.run(commit(commit.getBaton(), "commit"))).isEqualTo(first);
+    rig.run(database, INSERT);
+    assertThat(rig.number(database, COUNT)).isEqualTo(rows + 1);
   }
 
   @ParameterizedTest

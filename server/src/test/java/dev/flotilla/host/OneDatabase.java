@@ -2,6 +2,7 @@ package dev.flotilla.host;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.protocol.ReplicaCalls;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.ChangeMembers;
@@ -56,6 +57,12 @@ public abstract class OneDatabase {
             .setVersion(version)
             .build();
     return world.await(rig.call(HostRig.SHARD, ReplicaCalls.CHANGE_MEMBERS, change));
+  }
+
+  /** Takes the hosts and their shards to this release's newest level. */
+  public void raiseLevel() {
+    world.machines().forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
+    world.runFor(Duration.ofSeconds(2));
   }
 
   /** The leader keeps hearing the test, but reaches no follower. */

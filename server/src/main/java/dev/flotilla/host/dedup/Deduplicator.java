@@ -135,7 +135,8 @@ public final class Deduplicator implements LeaderFeature {
 
   /**
    * If a request with the call's idempotency key has written, ends the call as that one ended. All
-   * COMMITs read the same, so one repeats another only if their transactions did the same.
+   * COMMITs read the same, so one repeats another only if their transactions did the same. It gets
+   * the first answer only if they were also shown the same.
    */
   public boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
     Receipt receipt =
@@ -150,6 +151,13 @@ public final class Deduplicator implements LeaderFeature {
           "this Idempotency-Key has been used for the same statements in another transaction, or"
               + " with other stored SQL. They were not run, and any open transaction has been"
               + " rolled back; give each write a key of its own");
+    }
+    long answers = Repeats.answersOf(call.baton);
+    if (answers != 0 && answers != receipt.getAnswers()) {
+      throw Code.CONFLICT.because(
+          "the transaction with this Idempotency-Key has been committed before. This second run has"
+              + " been rolled back, and what it was shown, such as row ids, is not what was"
+              + " committed; read what was applied");
     }
     String left = Records.parse(Answer.parser(), receipt.getAnswer()).getBaton();
     String baton = left.isEmpty() ? "" : object.repeats().batonForRepeat(call, receipt, left);
