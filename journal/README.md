@@ -104,6 +104,7 @@ Each file gives the state of things when it was written, under the names that th
 - [An identity for each history](history-identity.md)
 - [A witness outside the shard](witness.md)
 - [The age of history](age-of-history.md)
+- [Clock doubts in the shard's log](clock-doubts.md)
 - [An overlay without objects, and the collector's settings](flat-overlay.md)
 - [Caches that borrow the statements' memory](borrowed-memory.md)
 - [A region's backup, usage and restore](regional-backups.md)

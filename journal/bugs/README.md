@@ -20,28 +20,28 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [The guards broke programs that worked on 0.4.0](sync-guards-broke-programs.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/src/replica-guards.test.ts`; `old-sync-client` and `replica-without-guards` in `e2e/known`, expected to fail | with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine. |
 | [After a fleet's restore took a move back, lists got 503 without end](undone-move-stalls-delivery.md) | C8, D9 | fixed | `FleetRestoreTest`, which now checks each shard's last entry | One more entry for each shard that such a move had reached. |
 | [A job's reduce that crashed SQLite could crash each host of its ledger](reduce-crashes-every-host.md) | one tenant cannot stop a node | fixed | "a job's reduce that crashes its host" in `e2e/src/crash.test.ts`, which failed before | none |
-| [A new leader lets deletes double a blocked database again](delete-allowance-starts-again.md) | B15 | open | `DeleteAllowanceTest.norUnderANewLeader`, expected to fail | none |
+| [A new leader let deletes double a blocked database again](delete-allowance-starts-again.md) | B15 | fixed | `DeleteAllowanceTest`, `DeleteCeilingTest` | A delete that needs over 64 pages beyond the size at which its database was blocked gets `BLOCKED`. A large delete from a full-text index can. Level 6 has a flag in a commit and a field in a volume. |
 | [A small entry made a narrow link seem wide, and changes got 504](narrow-link-seems-wide.md) | C5 | fixed | `LinkQueueTest`, and the last test of `e2e/src/bad-links.alone.ts` | a link's window grows a little more slowly. Not timed |
 | [One lost disk loses a whole shard, since both followers have deleted their states for snapshots](both-followers-drop-their-states.md) | B8, D1, F3, F10 | fixed | `SecondStateTest`. `RandomFaultsTest` checks `Redundancy` after every event, unless a disk has already been lost and not yet refilled. | While one member has no sound state and another is away, the leader cuts no log, and the absentee keeps its vote. A second full member waits for the first one's snapshot. No format changes. |
 | [A node on an old disk led a shard beside its true leader](old-disk-revives-removed-member.md) | B9 | open | `RandomFaultsTest.anOldDiskWinsNoVoteFromARemovedMember` and `norDoesItWhereHealingsNameTheirHeirs`, expected to fail | none |
-| [Writes that a fleet's restore brings back are not counted, if their database had just moved](restored-writes-uncounted.md) | B11 | open | None | None |
+| [Writes that a fleet's restore brought back were not counted, if their database had just moved](restored-writes-uncounted.md) | B11 | fixed | `OverrideTest.writesThatAShardHasLostAfterAMoveTookThemAreCountedOnce`, `UncountedStaysTest` | After an override or a restore, the ledger asks each account's shards once more. If it finds a gap, it asks every shard twice. Level 6 has a call and a command. |
 | [On lossy links, a change can get 504 though nothing is down](change-times-out-on-lossy-links.md) | D9 | open | None shows it each time. `bin/soak --seed 151603 --site-delay 30 --loss 2 --minutes 5` showed it. | none |
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |
-| [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | open | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail | none |
+| [A ledger shard that is founded anew forgets its past hours](lost-ledger-forgets-hours.md) | O25, X4 | a limit | `e2e/known/lost-ledger-forgets-hours.mjs`, expected to fail; `LostLedgerTest` | none |
 | [An edge that gets almost no CPU answers a create after more than 3 s](record-starved-edge-deadline.md) | C5 | open | `e2e/known/record-starved-edge-deadline.mjs`, expected to fail | none |
 | [At a clean stop, a WebSocket's callers lose queries if the last answers pass one read](streams8-goodbye-behind-large-answers.md) | O14 | open | `SocketTest.aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye`, expected to fail | none |
 | [An upload, a dump or a restore in place can be answered after more than 35 s](upload-outlasts-35-seconds.md) | D10, X8 | open | `e2e/known/upload-outlasts-35-seconds.mjs`, expected to fail | none |
 | [Turso's clients lose or misread data by faults of their own](clients-own-faults.md) | P1, E1 | open | the scripts in `e2e/known` that the table names, expected to fail | none |
 | [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
-| [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | open | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
-| [A keyed transaction that is run again shows rowids that are rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | open | `e2e/known/rerun-shows-other-rowid.mjs`, expected to fail | none |
+| [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | a limit | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
+| [A keyed transaction that is run again showed rowids that were rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | fixed | `KeysInTransactionsTest.butASecondRunThatWasShownOtherAnswersGets409`, and "give 409 to a keyed transaction…" in `e2e/src/api/streams.ts` | Each answer within a transaction is hashed. A second run of most transactions that insert gets 409 in place of the first answer. |
 | [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | a limit | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
 | [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | `DistantElectionTest.aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly`, expected to fail | none |
-| [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | open | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
+| [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | a limit | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
 | [A repeated keyed job misreported a database that was restored in place](restore-undoes-renewed-mark.md) | A migration is applied exactly once. | fixed, but for a limit | `JobRepeatsTest.alsoIfARestoreInPlaceBringsTheOlderMarkBack` and `aMarkThatABranchWasBornWithAndHasUndoneHidesNoLossOfALaterRun` | After a restore, a database can keep up to 16 more marks. The fix needs level 5. |
 | [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | partly fixed | `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail | see [the design](../guards-in-replicas.md) |
 | [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | see [the guards](../guards-in-replicas.md) |

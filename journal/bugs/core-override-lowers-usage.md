@@ -1,7 +1,7 @@
 # An override of a data shard and its ledger takes counted writes out of the usage
 
 - **Promise:** Lost writes that had already been counted stay in the organization's usage
-- **State:** open
+- **State:** a limit
 - **Test:** `e2e/known/override-lowers-usage.mjs`, expected to fail
 - **Cost:** none
 

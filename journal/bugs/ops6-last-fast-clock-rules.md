@@ -2,7 +2,7 @@
 
 - **Promise:** C16, C17
 - **State:** fixed, but for a limit
-- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast`
+- **Test:** `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; `BirthTimeTest`, `ClockDoubtsTest`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast`
 - **Cost:** While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too.
 
 An independent test of clocks found it. Two clocks were 10 minutes fast, and one was put right. A branch from 3 s after a write got 200, and lacked the write.
@@ -27,15 +27,10 @@ Four cases failed without it. On a real cluster, a branch that lacked a write no
 and if one bears the sequencer out, it refuses in the same way. The test is `BirthTimeTest.aRegionWhoseClocksAreAllFastGivesNoPastWhileOthersContradictThem`.
 The doubt was not stored, since two wrong clocks elsewhere would then put a right shard's history out of reach for good. So once the clocks were put right, a restore into that span gave another moment.
 
-**A fifth fix stores it only for the side that was wrong.** When the dispute ends, the monotonic clock shows which side has come round to the other. If it was the members, each host keeps the span on its disk (`WrongSpells`), and goes on refusing times in it that are near a commit.
+**A fifth fix stores it only for the side that was wrong.** When the dispute ends, the monotonic clock shows which side has come round to the other. If it was the members, each host kept the span on its disk, and went on refusing times in it that are near a commit.
 A dispute of under 4 s leaves nothing, since a host that has just started or woken has one by itself. The tests are `BirthTimeTest.norOnceTheyHaveBeenPutRight`, which failed without it, and `butClocksElsewhereThatWereWrongLeaveNoDoubt`.
 
-**A reboot that puts the clocks right loses the doubt,** since the monotonic clock then shows nothing (`BirthTimeTest.norIfARebootHasPutThemRight`, expected to fail).
-We tried storing a dispute while it lasts, and making a span of one that a restart cuts short. That passed the test, the other tests of clocks and 300 seeds, but came too late for a tester, and is not in the product.
-Its cost is that a right host which restarts while the sequencer and a far host are wrong alike refuses times in that span too.
-
-**Left, and not tried.** The span does not follow a database to other hosts. Nor does it reach the backup: the tester of the operator's tools saw `backup export --at` give another moment's state where a branch got 400.
-Both need the span in the shard's log, and the export would have to read past the time asked for, since the span is known only later. Usage still lands in the wrong hour.
+**A sixth fix puts the doubt in the shard's log,** since that note was lost by a reboot that put the clocks right, and reached neither other hosts nor the backup. [The design](../clock-doubts.md) has a file of its own. Usage still lands in the wrong hour.
 
 **What cannot be told.** While every host's clock agrees on a wrong time, every reading is that of right clocks at another time, so a refusal would hit every fleet. Commits of that time keep their wrong dates,
-also those from while one clock disagreed, and a restore from the backup goes by the dates alone. Only a clock outside the fleet could show it.
+also those from while one clock disagreed. Only a clock outside the fleet could show it.

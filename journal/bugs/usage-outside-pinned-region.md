@@ -1,7 +1,7 @@
 # An organization's usage and jobs may be kept outside its pinned groups' region
 
 - **Promise:** None says otherwise. The manual promises it only with `--region`
-- **State:** open
+- **State:** a limit
 - **Test:** `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail
 - **Cost:** none
 

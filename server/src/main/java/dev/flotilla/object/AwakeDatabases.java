@@ -6,7 +6,7 @@ import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.WriterMark;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.LinkedHashSet;
@@ -79,10 +79,10 @@ public final class AwakeDatabases {
       ShardPort shard,
       Database database,
       PageReader reader,
-      Revision head,
+      Volume volume,
       Consumer<DatabaseObject> onGone) {
     makeRoom();
-    DatabaseObject object = new DatabaseObject(node, shard, database, reader, head, onGone);
+    DatabaseObject object = new DatabaseObject(node, shard, database, reader, volume, onGone);
     awake.addLast(object);
     byId.put(object.database.id(), object.database);
     node.resources().countPages(object.database);

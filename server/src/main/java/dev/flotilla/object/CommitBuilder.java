@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.DeleteCeiling;
 import dev.flotilla.pages.Freelist;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -43,6 +44,7 @@ final class CommitBuilder {
   private final Before before;
   private final Runnable onProgress;
   private final boolean grows;
+  private final boolean isRestricted;
   private final List<WriteKey> keys;
   private final List<CommitEntry> parts = new ArrayList<>(1);
 
@@ -61,9 +63,11 @@ final class CommitBuilder {
       Before before,
       Runnable onProgress,
       boolean grows,
+      boolean isRestricted,
       List<WriteKey> keys) {
     this.keys = keys;
     this.grows = grows;
+    this.isRestricted = isRestricted;
     this.onProgress = onProgress;
     this.pages = pages;
     this.previous = previous;
@@ -106,9 +110,12 @@ final class CommitBuilder {
           null,
           contains(free, number) ? ZEROS : requireNonNullElse(written.get(number), ZEROS));
     }
-    parts.add(writer.end(rowsWritten));
+    CommitEntry last = isRestricted ? writer.endRestricted(rowsWritten) : writer.end(rowsWritten);
+    parts.add(last);
+    int ceiling =
+        DeleteCeiling.after(last, previous.deleteCeiling, previous.revision.getPagesInUse());
     Version.Changes changes = new Version.Changes(previous, numbers, changed, count, spill);
-    Version version = new Version(revision, pages.newContentId(), schema, changes);
+    Version version = new Version(revision, ceiling, pages.newContentId(), schema, changes);
     version.header = header;
     return new Commit(version, parts, grows, keys, now);
   }

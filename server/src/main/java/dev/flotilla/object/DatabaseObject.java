@@ -9,7 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Attempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,9 +52,9 @@ public final class DatabaseObject {
       ShardPort shard,
       Database record,
       PageReader reader,
-      Revision head,
+      Volume volume,
       Consumer<DatabaseObject> onGone) {
-    WorkingCopy pages = new WorkingCopy(reader, head, node.resources.cache);
+    WorkingCopy pages = new WorkingCopy(reader, volume, node.resources.cache);
     Events events = new Events();
     this.node = node;
     this.onGone = onGone;

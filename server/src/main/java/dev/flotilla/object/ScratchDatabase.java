@@ -104,14 +104,6 @@ public final class ScratchDatabase implements Backing {
   }
 
   @Override
-  public long deleteCeiling(long pagesInUse) {
-    return pagesInUse;
-  }
-
-  @Override
-  public void liftDeleteCeiling() {}
-
-  @Override
   public void checkAcceptsPushes() {
     throw SqlFailure.Code.BLOCKED.because("only a database takes pushes");
   }

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.DeleteCeiling;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.JobVisit;
@@ -79,6 +80,7 @@ final class SessionView implements Backing {
   private long committedBytes;
   private boolean published;
   private boolean nextCommitGrows;
+  private boolean isNextCommitRestricted;
   private @Nullable DamagedPageException damage;
 
   SessionView(Session.Factory sessions, Executor background, OpenDatabase database) {
@@ -239,8 +241,9 @@ final class SessionView implements Backing {
   }
 
   @Override
-  public void beforeCommit(boolean grows) {
+  public void beforeCommit(boolean grows, boolean isRestricted) {
     nextCommitGrows = grows;
+    isNextCommitRestricted = isRestricted;
   }
 
   @Override
@@ -254,6 +257,7 @@ final class SessionView implements Backing {
                 this::stored,
                 this::onProgress,
                 nextCommitGrows,
+                isNextCommitRestricted && !isUpkeep,
                 isUpkeep ? List.of() : keysOfCommit())
             .build(written, pageCount, rowsWritten, schema, database.nextTime());
     if (JobVisit.does(job, JobVisit.Commit.DROPPED) && !isUpkeep) {
@@ -348,13 +352,8 @@ final class SessionView implements Backing {
   }
 
   @Override
-  public long deleteCeiling(long pagesInUse) {
-    return database.shard.deleteCeilings().of(database.record.getRoute().getSequence(), pagesInUse);
-  }
-
-  @Override
-  public void liftDeleteCeiling() {
-    database.shard.deleteCeilings().lift(database.record.getRoute().getSequence());
+  public long deleteCeiling() {
+    return DeleteCeiling.inForce(latest.deleteCeiling, latest.revision.getPagesInUse());
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
-import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import java.util.List;
@@ -47,9 +46,6 @@ public interface ShardPort {
 
   /** What keeps them from growing, whether or not something stricter holds too; or null. */
   @Nullable Restriction banOnGrowth(long account);
-
-  /** For any thread. */
-  DeleteCeilings deleteCeilings();
 
   /** The time to give a commit. For any thread. */
   CommitTime commitTime();

@@ -27,6 +27,9 @@ final class Version {
   final long number;
   final int pageCount;
 
+  /** See {@link dev.flotilla.pages.DeleteCeiling}. */
+  final int deleteCeiling;
+
   /** Its time may be put later, until its commit is given to the log. */
   volatile Revision revision;
 
@@ -59,7 +62,13 @@ final class Version {
   /** Null once the store has them, and so all earlier ones too. */
   volatile @Nullable Changes changes;
 
-  Version(Revision revision, long contentId, SchemaMemo schema, @Nullable Changes changes) {
+  Version(
+      Revision revision,
+      int deleteCeiling,
+      long contentId,
+      SchemaMemo schema,
+      @Nullable Changes changes) {
+    this.deleteCeiling = deleteCeiling;
     this.number = revision.getVersion();
     this.pageCount = revision.getPageCount();
     this.revision = revision;

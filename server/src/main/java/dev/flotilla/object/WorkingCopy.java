@@ -8,7 +8,7 @@ import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.sql.connection.SchemaMemo;
-import dev.flotilla.wire.pages.Revision;
+import dev.flotilla.wire.pages.Volume;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import org.jspecify.annotations.Nullable;
@@ -36,11 +36,13 @@ final class WorkingCopy {
   private volatile Version head;
   private volatile Version stored;
 
-  WorkingCopy(PageReader reader, Revision revision, PageCache cache) {
+  WorkingCopy(PageReader reader, Volume volume, PageCache cache) {
     this.reader = reader;
     this.cache = cache;
     this.cacheOwner = cache.newName();
-    this.stored = new Version(revision, cacheOwner, new SchemaMemo(), null);
+    this.stored =
+        new Version(
+            volume.getHead(), volume.getDeleteCeiling(), cacheOwner, new SchemaMemo(), null);
     this.head = stored;
   }
 

@@ -63,6 +63,9 @@ public final class CommitEntry {
   /** A job has made it, and it ends with that job. */
   private static final int MIGRATION = 16;
 
+  /** The database could not grow. See {@link DeleteCeiling}. Below level 6, replicas ignore it. */
+  static final int RESTRICTED = 32;
+
   /** In a page's length: the layer may have no earlier record of this page. */
   static final int FIRST = 1 << 15;
 
@@ -156,6 +159,10 @@ public final class CommitEntry {
 
   public boolean isKeyed() {
     return has(KEYED);
+  }
+
+  boolean isRestricted() {
+    return has(RESTRICTED);
   }
 
   public boolean isOfFormat1() {

@@ -108,6 +108,11 @@ public final class CommitWriter {
     return finish(0, rowsWritten);
   }
 
+  /** The same, of a transaction that was let through though the database may not grow. */
+  public CommitEntry endRestricted(long rowsWritten) {
+    return finish(CommitEntry.RESTRICTED, rowsWritten);
+  }
+
   private void begin(long layer, long family) {
     buffer.putLong(CommitEntry.LAYER, layer).putLong(CommitEntry.FAMILY, family);
     length = HEADER_BYTES;

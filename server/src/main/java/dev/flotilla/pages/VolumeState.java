@@ -1,6 +1,7 @@
 package dev.flotilla.pages;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.wire.pages.ClockDoubt;
 import dev.flotilla.wire.pages.ClockJump;
 import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Revision;
@@ -34,6 +35,8 @@ public final class VolumeState {
   private @Nullable ClockJump clockJump;
   private final List<SlowSpell> slowSpells;
   private final List<DateMark> dateMarks;
+  private final List<ClockDoubt> clockDoubts;
+  private int deleteCeiling;
   private int stagedParts;
   private long stagedHistoryBytes;
 
@@ -55,6 +58,8 @@ public final class VolumeState {
     this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
     this.slowSpells = volume.getSlowSpellsList();
     this.dateMarks = volume.getDateMarksList();
+    this.clockDoubts = volume.getClockDoubtsList();
+    this.deleteCeiling = volume.getDeleteCeiling();
     this.stagedParts = volume.getStagedParts();
     this.stagedHistoryBytes = volume.getStagedHistoryBytes();
     this.recent = volume.getRecent().toByteArray();
@@ -70,6 +75,8 @@ public final class VolumeState {
             .setLeased(isLeased)
             .addAllSlowSpells(slowSpells)
             .addAllDateMarks(dateMarks)
+            .addAllClockDoubts(clockDoubts)
+            .setDeleteCeiling(deleteCeiling)
             .setStagedParts(stagedParts)
             .setStagedHistoryBytes(stagedHistoryBytes)
             .setRecent(ByteString.copyFrom(recent, 0, recentLength));
@@ -88,6 +95,11 @@ public final class VolumeState {
   /** Whether the commit is the next thing that the volume can take. */
   public boolean isContinuedBy(CommitEntry commit) {
     return commit.version() == version + 1 && (commit.part() == 0 || commit.part() == stagedParts);
+  }
+
+  /** Call it with a commit's last part, before the head moves. */
+  public void updateDeleteCeiling(CommitEntry commit) {
+    deleteCeiling = DeleteCeiling.after(commit, deleteCeiling, pagesInUse);
   }
 
   Revision head() {

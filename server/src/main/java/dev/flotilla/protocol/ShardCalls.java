@@ -29,6 +29,7 @@ import dev.flotilla.wire.usage.InsightQuery;
 import dev.flotilla.wire.usage.Leftover;
 import dev.flotilla.wire.usage.SlowList;
 import dev.flotilla.wire.usage.SlowQuery;
+import dev.flotilla.wire.usage.Uncounted;
 
 /**
  * What a host serves. But for the two calls that found a shard, only its leader answers; another
@@ -103,6 +104,10 @@ public final class ShardCalls {
   /** {@code UNAVAILABLE} while a database of the account is passing to or from the shard. */
   public static final Method<HoldingsQuery, Holdings> HOLDINGS =
       new Method<>(685, "shard.holdings", Lane.BULK, HoldingsQuery.parser(), Holdings.parser());
+
+  /** It can be repeated. It needs level 6. */
+  public static final Method<Uncounted, Empty> COUNT =
+      new Method<>(689, "shard.count", Lane.BULK, Uncounted.parser(), Empty.parser());
 
   /** Removes all usage of a deleted account from a data shard. It can be repeated. */
   public static final Method<Leftover, Empty> FORGET_ACCOUNT =

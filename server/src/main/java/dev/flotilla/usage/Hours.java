@@ -117,6 +117,11 @@ public final class Hours {
     return hour >= wholeFrom(hour * HOUR_MILLIS);
   }
 
+  /** A time by which the record had begun, if it is not whole from the start. Otherwise 0. */
+  long begunByMillis(long nowMillis) {
+    return Math.max(0, wholeFrom(nowMillis) - 1) * HOUR_MILLIS;
+  }
+
   void forget(long account, Batch batch) {
     changes.deleteAll(
         Shard.key(shard, HOUR).int64(account).bytes(), it -> it.account == account, batch);

@@ -70,10 +70,14 @@ public final class LedgerShard extends Shard {
   /** Then a sequence number. The value is the last feed entry about an account or a live group. */
   private static final char ENTRY = 'e';
 
-  /** The tags of the two kinds of {@link Audits}. */
+  /** The tags of the three kinds of {@link Audits}. */
   private static final char DOUBTED_SIZES = 'd';
 
   private static final char DOUBTED_MONTH = 'm';
+  private static final char DOUBTED_COUNTS = 'C';
+
+  /** From this level on, counts are audited. */
+  public static final int COUNT_AUDIT_LEVEL = 6;
 
   private static final int MONTH_AUDIT_LEVEL = 5;
 
@@ -109,6 +113,7 @@ public final class LedgerShard extends Shard {
   private final DemandBook demands;
   private final Audits sizeAudits;
   private final Audits monthAudits;
+  private final Audits countAudits;
   private final DeletedAccounts deletedAccounts;
   private final AuditBlocks auditBlocks;
   private final JobChanges jobChanges;
@@ -149,6 +154,8 @@ public final class LedgerShard extends Shard {
     this.sizeAudits = audits(DOUBTED_SIZES, new SizeAudit(this::sourcesOf));
     this.monthAudits =
         audits(DOUBTED_MONTH, new MonthAudit(this::sourcesOf, it -> balance(it).getMonth()));
+    this.countAudits =
+        audits(DOUBTED_COUNTS, new CountAudit(context.loop(), replica.shard(), this::sourcesOf));
   }
 
   private Audits audits(char tag, Audits.Inquiry inquiry) {
@@ -178,6 +185,14 @@ public final class LedgerShard extends Shard {
     return balance(account).getSuspended();
   }
 
+  /**
+   * If the shard was founded anew, a time before which it may lack jobs and audit entries. It is
+   * known only to the hour. Otherwise 0.
+   */
+  public long lostBeforeMillis() {
+    return replica.era() == 0 ? 0 : hours.begunByMillis(context.loop().wallMillis());
+  }
+
   /** How often this replica has begun to lead. */
   public long leaderships() {
     return leaderships;
@@ -188,6 +203,7 @@ public final class LedgerShard extends Shard {
     if (replica.isLeading()) {
       sizeAudits.run(shards);
       monthAudits.run(shards);
+      countAudits.run(shards);
       deletedAccounts.step(shards);
     }
   }
@@ -320,8 +336,10 @@ public final class LedgerShard extends Shard {
   }
 
   CompletableFuture<AuditPage> search(AuditQuery query) {
-    return readLatest(() -> query)
-        .thenCompose(_ -> context.offload(() -> AuditSearch.run(auditBlocks, query)));
+    return readLatest(this::lostBeforeMillis)
+        .thenCompose(lost ->
+            context.offload(() ->
+                AuditSearch.run(auditBlocks, query).toBuilder().setLostBeforeMillis(lost).build()));
   }
 
   /** By one wrong clock, it would change an hour that is over. */
@@ -421,6 +439,9 @@ public final class LedgerShard extends Shard {
     hours.forget(account, batch);
     sizeAudits.forget(account, batch);
     monthAudits.forget(account, batch);
+    if (level >= COUNT_AUDIT_LEVEL) {
+      countAudits.forget(account, batch);
+    }
     jobChanges.forget(account, batch);
     settle(index, account, Balance.newBuilder().setDeleted(true).build(), batch);
   }
@@ -476,6 +497,9 @@ public final class LedgerShard extends Shard {
             || (counted.getVersion() == 0 && balance.getHadLoss())) {
           balance.setHadLoss(true);
           sizeAudits.doubt(index, total.getAccount(), batch);
+          if (level >= COUNT_AUDIT_LEVEL) {
+            countAudits.doubt(index, total.getAccount(), batch);
+          }
         }
       }
     }
@@ -483,6 +507,8 @@ public final class LedgerShard extends Shard {
       Balance before = balance(correction.getAccount());
       if (correction.hasBeforeMonth()) {
         correctMonth(index, correction, batch);
+      } else if (correction.getIsOfCounts()) {
+        var _ = countAudits.tryClear(correction, batch);
       } else if (sizeAudits.tryClear(correction, batch)
           && !before.getExcess().equals(correction.getExcess())) {
         Usage usage = Usages.replace(before.getUsage(), correction.getExcess(), before.getExcess());
@@ -550,6 +576,8 @@ public final class LedgerShard extends Shard {
                 if (!ofThisTerm.isDone()) {
                   propose(Report.newBuilder().setEra(replica.era()).build())
                       .thenRun(() -> context.loop().execute(() -> ofThisTerm.complete(null)));
+                  // A shard that was founded anew learns when, even if it has no usage to count.
+                  var _ = log(Report.newBuilder());
                 }
               });
     }

@@ -2,7 +2,6 @@ package dev.flotilla.host;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -11,12 +10,14 @@ import org.junit.jupiter.api.Test;
 class DeleteAllowanceTest extends OneDatabase {
   @BeforeEach
   void useTheAllowanceUp() {
+    raiseLevel();
     rig.run(
         database,
         "CREATE TABLE p (id INTEGER PRIMARY KEY)",
         "CREATE TABLE c (p REFERENCES p ON DELETE SET NULL, a AS (zeroblob(iif(p, 0, 200000)))"
             + " STORED)",
         "INSERT INTO p VALUES (1), (2)",
+        fill(200),
         "INSERT INTO c SELECT id FROM p");
     rig.isOverLimit = true;
     rig.run(database, "DELETE FROM p WHERE id = 1");
@@ -28,7 +29,6 @@ class DeleteAllowanceTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("the next delete")
   void norUnderANewLeader() {
     world.machine("a").crash();
     world.runFor(Duration.ofSeconds(3));
@@ -36,8 +36,33 @@ class DeleteAllowanceTest extends OneDatabase {
     assertNextDeleteIsBlocked();
   }
 
+  @Test
+  void norAfterAMove() {
+    database = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
+
+    assertNextDeleteIsBlocked();
+  }
+
+  @Test
+  void butItMayUseThePagesThatItHasFreed() {
+    rig.run(database, "DELETE FROM t");
+
+    rig.run(database, "DELETE FROM p WHERE id = 2");
+  }
+
+  @Test
+  void andHasANewAllowanceOnceItHasBeenFree() {
+    rig.isOverLimit = false;
+    rig.run(database, INSERT);
+    rig.isOverLimit = true;
+    world.machine("a").crash();
+    world.runFor(Duration.ofSeconds(3));
+
+    rig.run(database, "DELETE FROM p WHERE id = 2");
+  }
+
   private void assertNextDeleteIsBlocked() {
     var answer = world.await(rig.send(rig.query(database, "DELETE FROM p WHERE id = 2")));
-    assertThat(answer.toString()).as("the next delete").contains("BLOCKED");
+    assertThat(answer.toString()).as("the next delete").contains("BLOCKED", "DROP");
   }
 }

@@ -4,12 +4,13 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 import com.google.common.math.LongMath;
+import dev.flotilla.pages.DeleteCeiling;
+import dev.flotilla.pages.Header;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
-import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -49,7 +50,7 @@ public final class MemoryDatabase {
   boolean rationed;
   boolean awaited;
   public long account;
-  private final DeleteCeilings ceilings = new DeleteCeilings();
+  private int deleteCeiling;
   private Backing writer;
   private int readers;
 
@@ -221,13 +222,14 @@ public final class MemoryDatabase {
     }
 
     @Override
-    public long deleteCeiling(long pagesInUse) {
-      return database.ceilings.of(0, pagesInUse);
+    public long deleteCeiling() {
+      int pagesInUse = snapshot.isEmpty() ? 0 : pageCount() - Header.freePages(header());
+      return DeleteCeiling.inForce(database.deleteCeiling, pagesInUse);
     }
 
     @Override
-    public void liftDeleteCeiling() {
-      database.ceilings.lift(0);
+    public void beforeCommit(boolean grows, boolean isRestricted) {
+      database.deleteCeiling = isRestricted ? (int) deleteCeiling() : 0;
     }
 
     @Override

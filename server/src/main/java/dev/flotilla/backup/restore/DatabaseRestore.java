@@ -10,6 +10,7 @@ import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.History;
 import dev.flotilla.raft.recovery.Restoration;
@@ -58,6 +59,9 @@ public final class DatabaseRestore {
 
   /** The last replay was of a copy that an override or a restore had taken from before that end. */
   private boolean hasCopyMissedEnd;
+
+  /** Of the last entry that the replay has read. */
+  private long readIndex;
 
   private DatabaseRestore(
       Backup backup,
@@ -160,6 +164,10 @@ public final class DatabaseRestore {
       }
       Optional<Revision> revision = history.flatMap(it -> it.at(atMillis));
       if (revision.isPresent()) {
+        if (atMillis != Long.MAX_VALUE && shard.state.summary().getFormat() >= ClockDoubts.LEVEL) {
+          new DoubtSearch(shard.state, record.orElseThrow(), atMillis)
+              .check(snapshot.chain(), readIndex);
+        }
         RevisionFile.write(
             shard.state.volumes.reader(layer, record.orElseThrow().getVolume()),
             revision.get(),
@@ -209,6 +217,7 @@ public final class DatabaseRestore {
   /** It refuses if an earlier state would pass for the one that was asked for. */
   private ShardReplay replay(PlacedSnapshot snapshot, long lostInEra, ScratchStore store) {
     Chain chain = snapshot.chain().until(atMillis);
+    readIndex = chain.snapshot().index();
     ShardReplay shard = ShardReplay.fromSnapshotOf(chain, store, stay.route().getShard());
     if (!chain.archive().entries(chain).allMatch(entry -> tryApply(shard, entry))) {
       return shard;
@@ -226,6 +235,7 @@ public final class DatabaseRestore {
 
   /** False for the entry that would take the database past the wanted state. */
   private boolean tryApply(ShardReplay shard, Archive.Logged entry) {
+    readIndex = entry.index();
     ByteString command = Restoration.commandOf(entry.bytes());
     if (command.isEmpty()) {
       return true;

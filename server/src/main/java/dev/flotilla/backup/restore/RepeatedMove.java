@@ -6,6 +6,7 @@ import dev.flotilla.host.move.WholeCopy;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StoredRecords;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.DateMarks;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.storage.Batch;
@@ -58,7 +59,8 @@ record RepeatedMove(View store, int shard, EarlierStays.Copy copy) {
     SummaryOrBuilder source = copy.state().summary();
     Volume sent =
         DateMarks.at(steadyMillis(source), source.getDateMarksList())
-            .sendWith(copy.record().getVolume());
+            .sendWith(
+                new ClockDoubts(source.getClockDoubtsList()).sendWith(copy.record().getVolume()));
     return copy.record().toBuilder()
         .setVolume(DateMarks.receive(sent, steadyMillis(own.summary())))
         .build();

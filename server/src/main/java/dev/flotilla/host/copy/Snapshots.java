@@ -14,6 +14,7 @@ import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.JobMarks;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
@@ -40,7 +41,6 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongUnaryOperator;
 import java.util.function.ObjLongConsumer;
 
 /**
@@ -83,20 +83,12 @@ public final class Snapshots implements LeaderFeature {
   private final NodeContext context;
   private final ShardLeader leader;
 
-  /** For a time, how far off the dates of commits around it are known to be. */
-  private final LongUnaryOperator clockErrors;
-
   private final ObjLongConsumer<Database> countEgress;
   private final TreeMap<Pin, Use> pins = new TreeMap<>();
   private final Leases leases;
 
-  public Snapshots(
-      NodeContext context,
-      ShardLeader leader,
-      LongUnaryOperator clockErrors,
-      ObjLongConsumer<Database> countEgress) {
+  public Snapshots(NodeContext context, ShardLeader leader, ObjLongConsumer<Database> countEgress) {
     this.countEgress = countEgress;
-    this.clockErrors = clockErrors;
     this.context = context;
     this.leader = leader;
     this.leases = new Leases(context.loop(), leader);
@@ -261,12 +253,10 @@ public final class Snapshots implements LeaderFeature {
                   record.getDatabase().getName(),
                   Instant.ofEpochMilli(atMillis)));
     }
-    long errorMillis = clockErrors.applyAsLong(atMillis);
+    ClockDoubts doubts = leader.dates().doubts().with(volume.getClockDoubtsList());
+    long errorMillis = doubts.errorMillisAt(atMillis);
     if (errorMillis > 0 && history.hasCommitNear(atMillis, errorMillis)) {
-      throw Code.BAD_REQUEST.because(
-          "its hosts' clocks were %s ms off, so it is not known which writes to %s came before %s"
-              .formatted(
-                  errorMillis, record.getDatabase().getName(), Instant.ofEpochMilli(atMillis)));
+      throw doubts.refusal(record.getDatabase().getName(), atMillis);
     }
     return history
         .at(atMillis)

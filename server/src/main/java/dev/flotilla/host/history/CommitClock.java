@@ -4,12 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.DateLog;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * The time that a host gives to commits, as the members of one of its shards agree on it. By its
  * own clock alone, a restore could take the wrong commits, and history could expire early.
  */
-public final class CommitClock {
+public final class CommitClock implements DateLog.Clock {
   private static final Duration SAVE_PERIOD = Duration.ofSeconds(5);
 
   /** A commit needs most members in any case, and a leader soon steps down without them. */
@@ -29,7 +32,6 @@ public final class CommitClock {
   private final NodeContext context;
   private final AgreedClock agreed;
   private final OutsideClocks outside;
-  private final WrongSpells spells;
 
   /** Of the sequencer's wall clock over this host's monotonic one, at the last poll. */
   private @Nullable Long sequencersLeadMillis;
@@ -37,8 +39,7 @@ public final class CommitClock {
   public CommitClock(NodeContext context) {
     byte[] saved = context.store().get(Space.STORE, KEY);
     this.context = context;
-    this.spells = new WrongSpells(context);
-    this.outside = new OutsideClocks(context, spells);
+    this.outside = new OutsideClocks(context);
     this.agreed = new AgreedClock(context, saved == null ? 0 : Longs.fromByteArray(saved));
   }
 
@@ -50,7 +51,7 @@ public final class CommitClock {
     return agreed;
   }
 
-  /** For any thread. */
+  @Override
   public CommitTime now() {
     CommitTime now = agreed.now();
     long disputedMillis = outside.disputedMillis(now.latestMillis());
@@ -74,9 +75,14 @@ public final class CommitClock {
                 span.latestMillis()));
   }
 
-  /** See {@link WrongSpells#errorMillisAt}. */
-  public long errorMillisAt(long millis) {
-    return spells.errorMillisAt(millis);
+  @Override
+  public ClockDoubts doubts() {
+    return outside.doubts();
+  }
+
+  @Override
+  public OptionalLong agreedMillisSince(long nanos) {
+    return outside.agreedMillisSince(nanos);
   }
 
   private long monotonicMillis() {

@@ -5,11 +5,14 @@ import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology.Node;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.AgreedClock;
+import dev.flotilla.wire.pages.ClockDoubt;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -35,22 +38,46 @@ final class OutsideClocks {
     }
   }
 
-  /** The disputes since the clocks last agreed. */
-  private record Run(Dispute first, Dispute widest, Dispute last) {
+  /** The disputes since the clocks last agreed, which was {@code agreedNanos}. */
+  private record Run(long agreedNanos, Dispute first, Dispute widest, Dispute last) {
     Run with(Dispute next) {
-      return new Run(first, next.millis() >= widest.millis() ? next : widest, next);
+      return new Run(agreedNanos, first, next.millis() > widest.millis() ? next : widest, next);
+    }
+
+    /** The clocks may have gone wrong at any moment since they agreed. */
+    ClockDoubt doubt() {
+      long unseenMillis = TimeUnit.NANOSECONDS.toMillis(Math.max(0, first.nanos - agreedNanos));
+      long fromMillis = first.outsideMillis - unseenMillis - LASTING.toMillis();
+      return ClockDoubts.span(fromMillis - widest.millis(), ClockDoubts.OPEN, widest.millis());
     }
   }
 
   private final NodeContext context;
-  private final WrongSpells spells;
   private volatile @Nullable Dispute dispute;
 
   private @Nullable Run run;
 
-  OutsideClocks(NodeContext context, WrongSpells spells) {
-    this.spells = spells;
+  /** The runs that have ended, but for those in which the members proved right. */
+  private ClockDoubts ended;
+
+  /** When the clocks last agreed, or else when this host started. */
+  private long agreedNanos;
+
+  private long agreedMillis;
+
+  OutsideClocks(NodeContext context) {
     this.context = context;
+    this.ended = LevelFiveDoubts.read(context.store());
+    this.agreedNanos = context.loop().nanoTime();
+  }
+
+  ClockDoubts doubts() {
+    return run == null ? ended : ended.with(List.of(run.doubt()));
+  }
+
+  /** The time at which the clocks last agreed, if that was after {@code nanos}. */
+  OptionalLong agreedMillisSince(long nanos) {
+    return agreedNanos - nanos > 0 ? OptionalLong.of(agreedMillis) : OptionalLong.empty();
   }
 
   /**
@@ -74,7 +101,7 @@ final class OutsideClocks {
           dispute =
               isSecondClockAmong(Maps.filterValues(answers, it -> it).keySet()) ? alleged : null;
           if (dispute != null && isAgreed) {
-            run = run == null ? new Run(alleged, alleged, alleged) : run.with(alleged);
+            run = run == null ? new Run(agreedNanos, alleged, alleged, alleged) : run.with(alleged);
           }
         });
   }
@@ -86,12 +113,16 @@ final class OutsideClocks {
       long thenMillis = timeOf(widest, nowMillis);
       if (Math.abs(thenMillis - widest.outsideMillis)
           < Math.abs(thenMillis - widest.insideMillis)) {
-        long fromMillis = run.first.outsideMillis - LASTING.toMillis();
-        spells.add(fromMillis - widest.millis(), nowMillis + widest.millis(), widest.millis());
+        ended = doubts().closedAt(nowMillis);
+        if (context.level().get() < ClockDoubts.LEVEL) {
+          LevelFiveDoubts.write(context.store(), ended);
+        }
       }
     }
     dispute = null;
     run = null;
+    agreedNanos = context.loop().nanoTime();
+    agreedMillis = nowMillis;
   }
 
   private long timeOf(Dispute past, long nowMillis) {

@@ -2,31 +2,54 @@ package dev.flotilla.host.leader;
 
 import static dev.flotilla.pages.VolumeState.isBehind;
 
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.DateMarks;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.SetClockDoubts;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.Volume;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 
 /**
  * Runs a shard's steady clock for one term, and logs {@link DateMarks}. The log shows how early a
- * commit may be dated before it has that commit, so no host has to remember what its clock did.
+ * commit may be dated before it has that commit, so no host has to remember what its clock did. It
+ * also logs the shard's {@link ClockDoubts}, from the moment that its host has one.
  */
-public final class DateLog {
+public final class DateLog implements LeaderFeature {
+  /** What a host knows of the time. */
+  public interface Clock {
+    /** The time to give a commit. For any thread. */
+    CommitTime now();
+
+    /** This host's. An open one goes again if the other clocks prove to be the wrong ones. */
+    ClockDoubts doubts();
+
+    /** The time at which other nodes last bore this clock out, if that was after {@code nanos}. */
+    OptionalLong agreedMillisSince(long nanos);
+  }
+
   private final Loop loop;
   private final SummaryOrBuilder summary;
-  private final Supplier<CommitTime> time;
-  private final Consumer<DateMark> log;
+  private final Clock clock;
+  private final Consumer<DataCommand.Builder> log;
+  private final long termStartNanos;
   private final long startNanos;
   private final long startMillis;
 
   /** The last mark in the log, which may not be applied yet. */
   private DateMark last;
+
+  /** Those of earlier terms. Nobody is left to withdraw an open one, so it can only be closed. */
+  private ClockDoubts earlierDoubts;
+
+  /** The last in the log, which may not be applied yet. */
+  private ClockDoubts loggedDoubts;
 
   /**
    * {@code markedNanos} is when this replica applied the last mark, or else opened. Only the time
@@ -35,12 +58,15 @@ public final class DateLog {
   public DateLog(
       Loop loop,
       SummaryOrBuilder summary,
-      Supplier<CommitTime> time,
-      Consumer<DateMark> log,
+      Clock clock,
+      Consumer<DataCommand.Builder> log,
       long markedNanos) {
     this.loop = loop;
     this.summary = summary;
-    this.time = time;
+    this.clock = clock;
+    this.termStartNanos = loop.nanoTime();
+    this.earlierDoubts = new ClockDoubts(summary.getClockDoubtsList());
+    this.loggedDoubts = earlierDoubts;
     this.log = log;
     this.last = applied().isEmpty() ? DateMark.getDefaultInstance() : applied().getLast();
     this.startNanos = markedNanos;
@@ -64,16 +90,42 @@ public final class DateLog {
 
   /** Logs a mark if the clocks have jumped ahead, or if the last mark is as old as the interval. */
   public void markIfDue(long intervalMillis) {
-    long date = time.get().latestMillis();
+    long date = clock.now().latestMillis();
     if (steadyMillis() - last.getSteadyMillis() >= intervalMillis
         || isBehind(expectedDateMillis(), date)) {
       mark(date);
     }
   }
 
+  /** All that this shard's dates are in doubt by, logged or not. */
+  public ClockDoubts doubts() {
+    return earlierDoubts.with(clock.doubts().spans());
+  }
+
+  /** Logs the doubts if they have changed. */
+  @Override
+  public void tick() {
+    clock
+        .agreedMillisSince(termStartNanos)
+        .ifPresent(millis -> earlierDoubts = earlierDoubts.closedAt(millis));
+    ClockDoubts doubts = doubts();
+    if (summary.getFormat() >= ClockDoubts.LEVEL && !doubts.equals(loggedDoubts)) {
+      loggedDoubts = doubts;
+      log.accept(
+          DataCommand.newBuilder()
+              .setSetClockDoubts(SetClockDoubts.newBuilder().addAllDoubts(doubts.spans())));
+    }
+  }
+
+  /** The volume with what another shard must know of its dates. */
+  public Volume sendWith(Volume volume) {
+    Volume marked = marks().sendWith(volume);
+    return summary.getFormat() < ClockDoubts.LEVEL ? marked : doubts().sendWith(marked);
+  }
+
   /** Gives the volume to log next, for one that another shard has sent. */
   public Volume receive(Volume sent) {
-    mark(time.get().latestMillis());
+    mark(clock.now().latestMillis());
     return DateMarks.receive(sent, last.getSteadyMillis());
   }
 
@@ -83,7 +135,7 @@ public final class DateLog {
 
   private void mark(long dateMillis) {
     last = DateMarks.mark(steadyMillis(), dateMillis);
-    log.accept(last);
+    log.accept(DataCommand.newBuilder().setDateMark(last));
   }
 
   /** No two marks in the log share a steady time, so each is clearly before or after an arrival. */

@@ -16,7 +16,6 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
-import dev.flotilla.wire.pages.DateMark;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +33,7 @@ public final class ShardLeader {
 
   /** What a term needs of the packages above it. */
   public interface Hooks {
-    CommitTime commitTime();
+    DateLog.Clock clock();
 
     CompletableFuture<CommitTime> settled(CommitTime time);
 
@@ -78,7 +77,7 @@ public final class ShardLeader {
     this.restrictions = restrictions;
     this.hooks = hooks;
     this.dates =
-        new DateLog(context.loop(), state.summary(), hooks::commitTime, this::logMark, markedNanos);
+        new DateLog(context.loop(), state.summary(), hooks.clock(), this::logDates, markedNanos);
     this.unstaging =
         new Unstaging(state, this::hasEnded, this::propose, it -> hooks.announce(it, this::log));
   }
@@ -132,7 +131,7 @@ public final class ShardLeader {
 
   /** The time by the clocks that date commits. For any thread. */
   public CommitTime commitTime() {
-    return hooks.commitTime();
+    return hooks.clock().now();
   }
 
   /** The time to log in place of one that may be provisional. */
@@ -223,9 +222,9 @@ public final class ShardLeader {
   }
 
   /** A later term of this node has another steady clock. */
-  private void logMark(DateMark mark) {
+  private void logDates(DataCommand.Builder command) {
     if (!ended) {
-      propose(DataCommand.newBuilder().setDateMark(mark));
+      propose(command);
     }
   }
 

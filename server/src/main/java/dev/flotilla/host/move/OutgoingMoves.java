@@ -280,7 +280,7 @@ public final class OutgoingMoves implements LeaderFeature {
           Pulled.Builder pulled = Pulled.newBuilder().setParcel(parcel).setObstacle(obstacle);
           if (parcel.hasHandover()) {
             Handover.Builder handover = pulled.getParcelBuilder().getHandoverBuilder();
-            handover.setVolume(leader.dates().marks().sendWith(handover.getVolume()));
+            handover.setVolume(leader.dates().sendWith(handover.getVolume()));
           }
           List<List<IdleStream>> streams = StreamSender.partsOf(database.cutOver().streams());
           if (parcel.hasHandover() && streamPart < streams.size()) {

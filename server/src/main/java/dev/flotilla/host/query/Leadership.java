@@ -14,6 +14,7 @@ import dev.flotilla.host.dedup.Deduplicator;
 import dev.flotilla.host.dedup.RecentWrites;
 import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.DatabaseGate;
+import dev.flotilla.host.leader.DateLog;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ObjectDirectory;
@@ -127,8 +128,7 @@ public final class Leadership {
         new CopyReports(
             leader, hot, farReads, load.origins, billing, slowStatements, awake.insights());
 
-    snapshots =
-        new Snapshots(context, leader, services.commitClock()::errorMillisAt, billing::countEgress);
+    snapshots = new Snapshots(context, leader, billing::countEgress);
     templates = new Templates(context, shards, leader);
     uploads = new Uploads(context, leader, awake.writerMark);
     restores = new Restores(context, shards, leader, snapshots);
@@ -144,6 +144,7 @@ public final class Leadership {
 
     features =
         List.of(
+            leader.dates(),
             billing,
             totals,
             slowStatements,
@@ -269,8 +270,8 @@ public final class Leadership {
     }
 
     @Override
-    public CommitTime commitTime() {
-      return services.commitClock().now();
+    public DateLog.Clock clock() {
+      return services.commitClock();
     }
 
     @Override

@@ -22,7 +22,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.sql.resource.Restriction;
-import dev.flotilla.sql.sandbox.DeleteCeilings;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -46,7 +45,6 @@ final class ObjectPort implements ShardPort, LeaderFeature {
   private final Billing billing;
   private final SlowStatements slowStatements;
   private final CommitFeeds feeds;
-  private final DeleteCeilings deleteCeilings = new DeleteCeilings();
 
   /** Why some database has been refused for this node's SQLite in this term, or empty. */
   String outdated = "";
@@ -70,14 +68,13 @@ final class ObjectPort implements ShardPort, LeaderFeature {
     Volume volume = record.getVolume();
     var reader = leader.state().volumes.reader(ObjectRecords.sequenceOf(record), volume);
     DatabaseObject object =
-        services.awake().wake(this, record.getDatabase(), reader, volume.getHead(), onAsleep);
+        services.awake().wake(this, record.getDatabase(), reader, volume, onAsleep);
     billing.quotas.judge(object.activity());
     return object;
   }
 
   @Override
   public void onDeleted(ObjectRecord last) {
-    deleteCeilings.lift(ObjectRecords.sequenceOf(last));
     if (!ObjectRecords.isFrozen(last) && !last.hasArrival()) {
       services.awake().insights().forget(last.getDatabase().getRoute().getId());
     }
@@ -126,11 +123,6 @@ final class ObjectPort implements ShardPort, LeaderFeature {
   @Override
   public @Nullable Restriction banOnGrowth(long account) {
     return restrictions.onGrowth(account);
-  }
-
-  @Override
-  public DeleteCeilings deleteCeilings() {
-    return deleteCeilings;
   }
 
   @Override

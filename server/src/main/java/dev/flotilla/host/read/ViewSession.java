@@ -204,14 +204,6 @@ final class ViewSession implements Backing {
   }
 
   @Override
-  public long deleteCeiling(long pagesInUse) {
-    return pagesInUse;
-  }
-
-  @Override
-  public void liftDeleteCeiling() {}
-
-  @Override
   public Store.Room diskRoom() {
     return context.store().room();
   }

@@ -79,11 +79,15 @@ public final class AccountTotals {
     /** Adds what the ledger had counted before this era and the shard has lost, and gives that. */
     Usage takeOver(Usage counted) {
       Usage lost = Usages.countsBeyond(counted, beforeEra);
-      writes += lost.getWrites();
-      rowsWritten += lost.getRowsWritten();
-      served.add(Served.in(lost));
+      addCounts(lost);
       beforeEra = Usages.sum(beforeEra, lost);
       return lost;
+    }
+
+    void addCounts(Usage counts) {
+      writes += counts.getWrites();
+      rowsWritten += counts.getRowsWritten();
+      served.add(Served.in(counts));
     }
 
     @Override

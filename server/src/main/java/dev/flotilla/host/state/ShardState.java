@@ -7,6 +7,7 @@ import dev.flotilla.job.PinnedOutcomes;
 import dev.flotilla.limits.Served;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
+import dev.flotilla.pages.DeleteCeiling;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.VolumeState;
@@ -30,7 +31,9 @@ import dev.flotilla.wire.host.Unstage;
 import dev.flotilla.wire.job.RenewMark;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
+import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Total;
+import dev.flotilla.wire.usage.Uncounted;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -260,6 +263,9 @@ public final class ShardState {
     stays.mark(object, batch);
     long storageBefore = volume.storageBytes();
     long historyBefore = volume.historyBytes();
+    if (!commit.hasMore() && summary().getFormat() >= DeleteCeiling.LEVEL) {
+      volume.updateDeleteCeiling(commit);
+    }
     volumes.commit(volume, commit, batch);
     records.markChanged(object);
     if (!commit.hasMore() && !ObjectRecords.isTemplate(object.sequence)) {
@@ -309,6 +315,7 @@ public final class ShardState {
         sums.addDateMark(command.getDateMark());
         listener.onDateMark();
       }
+      case SET_CLOCK_DOUBTS -> sums.setClockDoubts(command.getSetClockDoubts().getDoubtsList());
       case EXPIRY -> expire(index, command.getExpiry(), batch);
       case GARBAGE -> volumes.remove(index, command.getGarbage(), batch);
       case ADD_TEMPLATE -> addTemplate(command.getAddTemplate(), command.getJobsList(), batch);
@@ -324,6 +331,7 @@ public final class ShardState {
       case LOST_THROUGH -> startAnew(index, command.getLostThrough());
       case ERA -> sums.beginEra(command.getEra());
       case RECOUNT -> recount(index, command.getRecount(), batch);
+      case UNCOUNTED -> count(index, command.getUncounted(), batch);
       case KEEP_OUTCOMES -> pinnedOutcomes.keep(command.getKeepOutcomes(), batch);
       case DROP_OUTCOMES -> pinnedOutcomes.drop(command.getDropOutcomes(), batch);
       case RENEW_MARK -> renewMark(command.getRenewMark(), batch);
@@ -365,6 +373,16 @@ public final class ShardState {
     }
     if (recount.getEra() != 0) {
       sums.setRecounted(recount.getLedgerShard(), recount.getEra());
+    }
+  }
+
+  private void count(long index, Uncounted uncounted, Batch batch) {
+    Usage counts = stays.disinherit(uncounted, batch);
+    if (!counts.equals(Usages.NONE)) {
+      AccountTotals.Running total =
+          totals.change(index, uncounted.getAccount(), uncounted.getLedgerShard());
+      total.addCounts(counts);
+      listener.onTotal(total);
     }
   }
 

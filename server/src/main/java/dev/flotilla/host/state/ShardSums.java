@@ -13,6 +13,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.OutpostRecord;
 import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.host.SummaryOrBuilder;
+import dev.flotilla.wire.pages.ClockDoubt;
 import dev.flotilla.wire.pages.DateMark;
 import dev.flotilla.wire.pages.SlowSpell;
 import java.util.ArrayList;
@@ -70,6 +71,11 @@ final class ShardSums {
   void addDateMark(DateMark mark) {
     DateMarks all = DateMarks.at(mark.getSteadyMillis(), sums.getDateMarksList()).followedBy(mark);
     sums.clearDateMarks().addAllDateMarks(all.marks());
+    changed = true;
+  }
+
+  void setClockDoubts(List<ClockDoubt> doubts) {
+    sums.clearClockDoubts().addAllClockDoubts(doubts);
     changed = true;
   }
 

@@ -20,6 +20,7 @@ import dev.flotilla.wire.host.Stay;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.DatabaseUsage;
+import dev.flotilla.wire.usage.Uncounted;
 import java.util.List;
 
 /**
@@ -155,6 +156,34 @@ public final class Stays {
       }
     }
     folded.store(batch);
+  }
+
+  /** Makes a stay's own what it inherited beyond that, and gives those counts. */
+  Usage disinherit(Uncounted stay, Batch batch) {
+    ObjectState object = records.state(stay.getSequence());
+    if (object != null) {
+      mark(object, batch);
+      ObjectRecord record = object.toRecord();
+      Usage moved = Usages.countsBeyond(record.getInherited(), stay.getInherited());
+      if (record.hasInherited()) {
+        Usage left = Usages.countsBeyond(record.getInherited(), moved);
+        records.update(record.toBuilder().setInherited(left).build(), batch);
+      }
+      return moved;
+    }
+    byte[] key = endedKey(stay.getAccount(), stay.getName(), stay.getSequence());
+    Stay ended = Records.get(store, STATE, key, Stay.parser());
+    if (ended == null || !ended.getDatabase().hasInherited()) {
+      return Usages.NONE;
+    }
+    DatabaseUsage before = ended.getDatabase();
+    Usage moved = Usages.countsBeyond(before.getInherited(), stay.getInherited());
+    DatabaseUsage.Builder after =
+        before.toBuilder()
+            .setInherited(Usages.countsBeyond(before.getInherited(), moved))
+            .setUsage(Usages.sum(before.getUsage(), moved));
+    batch.put(STATE, key, ended.toBuilder().setDatabase(after).build().toByteArray());
+    return moved;
   }
 
   void addLost(long account, Usage lost, Batch batch) {

@@ -22,19 +22,23 @@ import dev.flotilla.object.Activity;
 import dev.flotilla.object.UsageGate;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.LedgerShard;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LastReads;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.Holdings;
 import dev.flotilla.wire.usage.HoldingsQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
+import dev.flotilla.wire.usage.Uncounted;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Queue;
@@ -99,6 +103,7 @@ public final class Billing implements LeaderFeature {
     network.serve(
         ShardCalls.BREAKDOWN, (_, query) -> billing.of(query.getShard()).breakdown(query));
     network.serve(ShardCalls.HOLDINGS, (_, query) -> billing.of(query.getShard()).holdings(query));
+    network.serve(ShardCalls.COUNT, (_, more) -> billing.of(more.getShard()).count(more));
     network.serve(
         ShardCalls.FORGET_ACCOUNT,
         (_, gone) -> billing.of(gone.getShard()).forget(gone.getAccount()));
@@ -219,10 +224,32 @@ public final class Billing implements LeaderFeature {
   }
 
   private CompletableFuture<Holdings> holdings(HoldingsQuery query) {
-    long account = query.getAccount();
     return turns.run(
-        account,
-        () -> runLatest(() -> new HoldingsScan(account, context.store(), leader.state())::run));
+        query.getAccount(),
+        () ->
+            runLatest(() -> {
+              if (query.getWithCounts()) {
+                checkCountsAreWhole(query.getLedgerShard());
+              }
+              return new HoldingsScan(query, context.store(), leader.state())::run;
+            }));
+  }
+
+  private CompletableFuture<Empty> count(Uncounted uncounted) {
+    if (leader.state().summary().getFormat() < LedgerShard.COUNT_AUDIT_LEVEL) {
+      throw Code.UNAVAILABLE.because("the shard has not logged the fleet's level yet");
+    }
+    return leader
+        .proposeUnhurried(DataCommand.newBuilder().setUncounted(uncounted))
+        .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** What the shard has yet to take over from the ledger would be counted twice. */
+  private void checkCountsAreWhole(int ledgerShard) {
+    SummaryOrBuilder summary = leader.state().summary();
+    if (summary.getEra() != 0 && !summary.containsRecounted(ledgerShard)) {
+      throw Code.UNAVAILABLE.because("the shard has not taken over the ledger's counts yet");
+    }
   }
 
   private CompletableFuture<Empty> forget(long account) {

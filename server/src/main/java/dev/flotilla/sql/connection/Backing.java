@@ -69,8 +69,11 @@ public interface Backing extends DiskUser {
 
   Lock beginWrite();
 
-  /** Says whether {@link Restriction.Kind#NO_GROWTH} would forbid the tenant's next commit. */
-  default void beforeCommit(boolean grows) {}
+  /**
+   * Says whether {@link Restriction.Kind#NO_GROWTH} would forbid the tenant's next commit, and
+   * whether anything keeps the database from growing.
+   */
+  default void beforeCommit(boolean grows, boolean isRestricted) {}
 
   /**
    * Commits a transaction, and moves the snapshot to it. The write lock stays held.
@@ -121,11 +124,10 @@ public interface Backing extends DiskUser {
   /** What keeps the database from growing, or from being written but for deletes; or null. */
   @Nullable Restriction restriction();
 
-  /** The most pages in use to which deletes may bring the database. See {@code DeleteCeilings}. */
-  long deleteCeiling(long pagesInUse);
-
-  /** A commit is made while the database may grow. */
-  void liftDeleteCeiling();
+  /** The {@link dev.flotilla.pages.DeleteCeiling} for the next commit, if that is restricted. */
+  default long deleteCeiling() {
+    return Long.MAX_VALUE;
+  }
 
   /** Whether the database's configuration refuses every write. */
   boolean areWritesBlocked();

@@ -350,7 +350,8 @@ final class DatabaseFile implements VfsFile {
     if (commitsIfEmpty && !sealed) {
       sealed = true;
       changesSchema = false;
-      backing.beforeCommit(/* grows= */ false);
+      // An empty commit is not judged, so it must not lift a ceiling on deletes.
+      backing.beforeCommit(/* grows= */ false, /* isRestricted= */ true);
     }
   }
 

@@ -322,26 +322,30 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   private void checkGrowth(TransactionTally.Effect effect) {
     int added = file.pagesInUseAdded();
-    backing.beforeCommit(effect.breaks(Restriction.Kind.NO_GROWTH, added));
     Restriction restriction = backing.restriction();
     long limitBytes = backing.sizeLimitBytes();
     boolean oversized = file.size() > limitBytes && file.bytesInUse() > limitBytes;
-    if (restriction == null && !oversized) {
-      backing.liftDeleteCeiling();
+    boolean isRestricted = restriction != null || oversized;
+    backing.beforeCommit(effect.breaks(Restriction.Kind.NO_GROWTH, added), isRestricted);
+    if (!isRestricted) {
       return;
     }
-    if (restriction != null && (effect.breaks(restriction.kind(), added) || passesCeiling(added))) {
+    if (restriction != null && effect.breaks(restriction.kind(), added)) {
       throw BLOCKED.because(restriction.reason());
     }
-    if (oversized && (effect.grows(added) || passesCeiling(added))) {
-      throw BLOCKED.because(
-          "the database would grow past its size_limit of " + SqlFailure.size(limitBytes));
+    String reason =
+        restriction != null
+            ? restriction.reason()
+            : "the database would grow past its size_limit of " + SqlFailure.size(limitBytes);
+    if (oversized && effect.grows(added)) {
+      throw BLOCKED.because(reason);
     }
-  }
-
-  private boolean passesCeiling(int pagesAdded) {
-    long pagesInUse = file.bytesInUse() / Backing.PAGE_BYTES;
-    return pagesAdded > 0 && pagesInUse > backing.deleteCeiling(pagesInUse - pagesAdded);
+    if (added > 0 && file.bytesInUse() / Backing.PAGE_BYTES > backing.deleteCeiling()) {
+      throw BLOCKED.because(
+          reason
+              + ". This delete needs new pages, and deletes have had all that they may take; first"
+              + " delete rows that free pages, or DROP a table or a full-text index");
+    }
   }
 
   @Override

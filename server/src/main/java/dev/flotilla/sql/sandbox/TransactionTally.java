@@ -4,6 +4,7 @@ import static com.google.common.collect.Comparators.max;
 import static com.google.common.collect.Comparators.min;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.pages.DeleteCeiling;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.ArrayList;
@@ -25,9 +26,6 @@ public final class TransactionTally {
   public record Effect(long rowsWritten, Change own, Change ofDeletes, TableChanges tables) {
     public static final Effect NONE = new Effect(0, Change.NONE, Change.NONE);
     public static final Effect FAILED = new Effect(0, Change.FAILED, Change.NONE);
-
-    /** Enough to split a page at each level of a dozen indexes. */
-    static final int PAGES_FOR_ANY_DELETE = 64;
 
     public Effect(long rowsWritten, Change own, Change ofDeletes) {
       this(rowsWritten, own, ofDeletes, TableChanges.NONE);
@@ -54,7 +52,7 @@ public final class TransactionTally {
      */
     public boolean grows(int pagesAdded) {
       boolean onlyDeletes = max(own, ofDeletes) == Change.DELETES;
-      return pagesAdded > (onlyDeletes ? PAGES_FOR_ANY_DELETE + rowsWritten : 0);
+      return pagesAdded > (onlyDeletes ? DeleteCeiling.SPARE_PAGES + rowsWritten : 0);
     }
   }
 

@@ -19,6 +19,7 @@ import dev.flotilla.backup.restore.WithinCatalog;
 import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.store.JdbcCatalogStore;
+import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.raft.recovery.Restoration;
@@ -31,6 +32,8 @@ import dev.flotilla.wire.catalog.MoveEnded;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
+import dev.flotilla.wire.host.SetClockDoubts;
+import dev.flotilla.wire.pages.ClockDoubt;
 import dev.flotilla.wire.pages.Commit;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.Revision;
@@ -52,6 +55,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What restores make of archives that are laid out by hand. A state is known by its time. */
 class RestoreTest {
@@ -114,6 +119,42 @@ class RestoreTest {
     assertThat(stateAt(2_000)).isEqualTo(900);
     assertThat(lastState()).isEqualTo(60_000);
     assertThatThrownBy(() -> stateAt(5_000)).hasMessageContaining("a clock jumped");
+  }
+
+  /** The clocks are 60 s fast from 100 s to 200 s, and are contradicted a second late. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneAtWhichOtherClocksContradictedTheShardsUnlessThoseWereWrong(boolean isWithdrawn)
+      throws IOException {
+    shard.add(2_000, own(DataCommand.newBuilder().setFormat(ClockDoubts.LEVEL)));
+    shard.add(161_000, commit(2, 160_500));
+    shard.add(162_000, doubts(ClockDoubts.span(35_000, ClockDoubts.OPEN, 60_000)));
+    for (long millis = 170_000; millis < 260_000; millis += 10_000) {
+      shard.add(millis, LogEntry.newBuilder().setTerm(1).build().toByteString());
+    }
+    shard.add(260_000, isWithdrawn ? doubts() : doubts(ClockDoubts.span(35_000, 260_000, 60_000)));
+    shard.add(400_000, commit(3, 399_000));
+    catalog.mark(400_000);
+
+    for (long millis : List.of(110_000L, 170_000L)) {
+      if (isWithdrawn) {
+        assertThat(stateAt(millis)).isEqualTo(millis < 160_500 ? 900 : 160_500);
+      } else {
+        assertThatThrownBy(() -> stateAt(millis)).hasMessageContaining("60000 ms off");
+      }
+    }
+    assertThat(stateAt(30_000)).isEqualTo(900);
+    assertThat(stateAt(250_000)).as("far from any commit").isEqualTo(160_500);
+    assertThat(lastState()).isEqualTo(399_000);
+  }
+
+  private static ByteString doubts(ClockDoubt... all) {
+    var set = SetClockDoubts.newBuilder().addAllDoubts(List.of(all));
+    return own(DataCommand.newBuilder().setSetClockDoubts(set));
+  }
+
+  private static ByteString own(DataCommand.Builder command) {
+    return logged(Command.newBuilder().setOwn(command.build().toByteString()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -12,11 +13,14 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -178,7 +182,6 @@ class BirthTimeTest {
   }
 
   @Test
-  @ExpectedToFail("expected a failure")
   void norIfARebootHasPutThemRight() {
     int stepMillis = 400;
     List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
@@ -194,6 +197,54 @@ class BirthTimeTest {
     assertThat(world.awaitFailure(spell.branch(edge, ofMillis(5L * stepMillis))))
         .hasMessageContaining("it is not known which writes");
     world.await(spell.branch(edge, ofSeconds(60)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceTheDatabaseHasLeftThoseHosts(boolean whileTheyAreWrong) {
+    List<String> region = List.of("site-1-a", "site-2-a", "site-3-a");
+    Spell spell = whileTheyAreWrong ? driftAndWrite(region, 400) : writeWhileWrong(region, 400);
+    Edge edge = fleet.edge(world.machine("site-4-a"));
+    Database far = world.await(NewDatabases.create(edge, spell.account, NewDatabases.empty("far")));
+    Deadline now = new Deadline(edge.context().loop());
+    world.await(
+        edge.management().databases().move(spell.account, "app", far.getRoute().getShard(), now));
+    world.runFor(ofSeconds(70));
+
+    assertThat(world.awaitFailure(spell.branch(edge, ofSeconds(2)))).hasMessageContaining("ms off");
+    world.await(spell.branch(edge, ofSeconds(60)));
+  }
+
+  @Test
+  void whatAHostHasNotedAtLevelFiveGoesIntoTheLogsOfItsShards() {
+    fleet.awaitHealth();
+    Edge edge = fleet.edge(world.machine("site-1-a"));
+    Claims.Api account = newAccount(edge);
+    Database app = world.await(NewDatabases.create(edge, account, NewDatabases.empty("app")));
+    world.runFor(ofSeconds(30));
+    world.await(Demand.write(edge, app));
+    Spell spell = new Spell(account, World.wallTime(world.nanos()));
+    long millis = spell.written.toEpochMilli();
+    byte[] key = "wrong_clocks".getBytes(UTF_8);
+    byte[] note =
+        ByteBuffer.allocate(24)
+            .putLong(millis - 9_000)
+            .putLong(millis + 9_000)
+            .putLong(7_000)
+            .array();
+
+    for (Batch batch :
+        List.of(new Batch().put(Space.STORE, key, note), new Batch().delete(Space.STORE, key))) {
+      fleet.edges().forEach(it -> it.context().store().write(batch));
+      fleet.edges().forEach(it -> it.context().store().sync());
+      world.runFor(ofSeconds(2));
+      fleet.edges().forEach(Machine::restart);
+      world.runFor(ofSeconds(20));
+
+      assertThat(
+              world.awaitFailure(spell.branch(fleet.edge(world.machine("site-1-a")), ofSeconds(2))))
+          .hasMessageContaining("7000 ms off");
+    }
   }
 
   @Test

@@ -396,6 +396,52 @@ class OverrideTest {
     assertThat(after.getWrites()).isEqualTo(before.getWrites());
   }
 
+  /** A fleet's restore does the same, if the backups of the source and the ledger end early. */
+  @ParameterizedTest
+  @CsvSource({
+    "true,true,false",
+    "true,false,false",
+    "false,true,false",
+    "false,false,false",
+    "true,false,true"
+  })
+  void writesThatAShardHasLostAfterAMoveTookThemAreCountedOnce(
+      boolean remembersTheCreate, boolean ledgerHasHeard, boolean isDeleted) {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    int target = create(HOME, account, "other").getRoute().getShard();
+    if (!remembersTheCreate) {
+      stopOneMember();
+    }
+    Database app = create("site-7-a", account, "app");
+    write(app, 1);
+    Usage before = usage(account);
+    stopOneMember();
+    world
+        .network()
+        .dropIf(it ->
+            !ledgerHasHeard
+                && it.method().name().equals("relay.report")
+                && AHEAD.contains(it.from())
+                && !world.machine(BEHIND).isUp());
+    write(app, 20);
+    move(account, "app", target);
+    Usage own = world.await(home().databases().describe(account, "app")).getUsage();
+    assertThat(own.getWrites()).isEqualTo(before.getWrites() + 20);
+    if (isDeleted) {
+      world.await(NewDatabases.delete(edge(HOME), account, "app", ""));
+    }
+
+    loseDisksAndOverride(AHEAD);
+
+    for (int audit = 0; audit < 2; audit++) {
+      assertThat(usage(account).getWrites()).isEqualTo(own.getWrites());
+      assertThat(usage(account).getRowsWritten()).isEqualTo(own.getRowsWritten());
+      assertThat(byDatabase(account).getWrites()).isEqualTo(own.getWrites());
+      stopOneMember();
+      loseDisksAndOverride(AHEAD);
+    }
+  }
+
   @Test
   void anOverriddenLedgerShardGetsItsTotalsBackAndFreesWhomItHadBlocked() {
     Claims.Api counted = accountWithLedgerOn("site-7-a", OptionalLong.empty());

@@ -1,0 +1,41 @@
+package dev.flotilla.host.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.flotilla.pages.ClockDoubts;
+import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
+import dev.flotilla.wire.pages.ClockDoubt;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The format in which a host keeps its clock doubts below level 6, where no shard's log can hold
+ * them. A later level only reads it.
+ */
+final class LevelFiveDoubts {
+  private static final byte[] KEY = "wrong_clocks".getBytes(UTF_8);
+
+  private LevelFiveDoubts() {}
+
+  static ClockDoubts read(Store store) {
+    byte[] saved = store.get(Space.STORE, KEY);
+    List<ClockDoubt> spans = new ArrayList<>();
+    for (var bytes = ByteBuffer.wrap(saved == null ? new byte[0] : saved); bytes.hasRemaining(); ) {
+      spans.add(ClockDoubts.span(bytes.getLong(), bytes.getLong(), bytes.getLong()));
+    }
+    return ClockDoubts.NONE.with(spans);
+  }
+
+  static void write(Store store, ClockDoubts doubts) {
+    ByteBuffer bytes = ByteBuffer.allocate(doubts.spans().size() * 3 * Long.BYTES);
+    for (ClockDoubt span : doubts.spans()) {
+      bytes.putLong(span.getFromMillis()).putLong(span.getUntilMillis());
+      bytes.putLong(span.getErrorMillis());
+    }
+    store.write(new Batch().put(Space.STORE, KEY, bytes.array()));
+    store.sync();
+  }
+}
