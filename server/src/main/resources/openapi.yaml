@@ -2777,7 +2777,7 @@ components:
               databases: { type: integer }
     AuditPage:
       type: object
-      required: [entries, unreachable, unreported, next_cursor]
+      required: [entries, unreachable, unreported, lost_before, next_cursor]
       properties:
         entries:
           type: array
@@ -2817,6 +2817,10 @@ components:
         unreported:
           type: array
           items: { type: string, description: A node whose last entries may be missing. }
+        lost_before:
+          type: [string, "null"]
+          format: date-time
+          description: Set if a ledger shard was lost. Entries from before this time may be missing.
         next_cursor:
           type: [string, "null"]
           description: Null at the end. A page may be short, or empty, before that.
@@ -2881,8 +2885,12 @@ components:
         base64: { type: string }
     JobList:
       type: object
-      required: [jobs]
+      required: [jobs, lost_before]
       properties:
+        lost_before:
+          type: [string, "null"]
+          format: date-time
+          description: Set if the ledger shard was lost. Jobs from before this time may be missing.
         jobs: { type: array, items: { $ref: "#/components/schemas/Job" } }
     JobResults:
       type: object

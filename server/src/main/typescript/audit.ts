@@ -68,8 +68,12 @@ export function audit(_: URLSearchParams, signal: AbortSignal) {
     };
     const page: AuditPage = await admin(["audit"], { ...filters, cursor });
     const silent = [...page.unreachable, ...page.unreported];
-    gaps.hidden = silent.length === 0;
-    patch(gaps, `Some calls may be missing, as these have not reported: ${silent.join(", ")}`);
+    const reasons = [
+      silent.length > 0 && `these have not reported: ${silent.join(", ")}`,
+      page.lost_before && `a ledger shard was lost before ${page.lost_before}`,
+    ].filter(Boolean);
+    gaps.hidden = reasons.length === 0;
+    patch(gaps, `Some calls may be missing, as ${reasons.join(", and ")}`);
     return { rows: page.entries, cursor: page.next_cursor };
   }
 

@@ -63,9 +63,18 @@ final class AuditCommand implements Callable<Integer> {
     JsonNode all = target.admin().at("audit").getPages("entries", query, limit);
     String gaps =
         gap("these ledger shards do not answer", all.path("unreachable"))
-            + gap("these nodes have not reported all of theirs", all.path("unreported"));
+            + gap("these nodes have not reported all of theirs", all.path("unreported"))
+            + loss("calls", all);
     target.print(all, table(all.path("entries")) + gaps);
     return 0;
+  }
+
+  /** What to say under a list that the ledger keeps. */
+  static String loss(String items, JsonNode list) {
+    return list.hasNonNull("lost_before")
+        ? "\n\nSome %s from before %s may be missing, as a ledger shard was lost."
+            .formatted(items, list.path("lost_before").asText())
+        : "";
   }
 
   private static String gap(String reason, JsonNode names) {

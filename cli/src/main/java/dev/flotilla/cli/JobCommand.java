@@ -29,7 +29,7 @@ final class JobCommand {
           JobClient.counts(job),
           job.path("title").asText());
     }
-    target.print(answer, table);
+    target.print(answer, table + AuditCommand.loss("jobs", answer));
   }
 
   @Command(name = "show", description = "Show a job, with its first failures.")

@@ -22,9 +22,14 @@ import java.util.function.Function;
  * @param more there are older entries
  * @param unreachable the ledger shards whose entries are missing
  * @param unreported the nodes whose last entries may be missing
+ * @param lostBeforeMillis a lost ledger shard took entries from before this time with it, or 0
  */
 public record AuditList(
-    List<AuditEntry> entries, boolean more, List<Integer> unreachable, List<String> unreported) {
+    List<AuditEntry> entries,
+    boolean more,
+    List<Integer> unreachable,
+    List<String> unreported,
+    long lostBeforeMillis) {
   /** A shard may have to read its whole part to find one account's calls. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
@@ -83,6 +88,7 @@ public record AuditList(
         entries,
         knownMicros > 0 || entries.size() < all.size(),
         ledger.stream().filter(shard -> !pages.containsKey(shard)).toList(),
-        unreported);
+        unreported,
+        pages.values().stream().mapToLong(AuditPage::getLostBeforeMillis).max().orElse(0));
   }
 }

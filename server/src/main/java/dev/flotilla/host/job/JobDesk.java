@@ -36,6 +36,7 @@ import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.job.ReduceQuery;
 import dev.flotilla.wire.job.ResultsQuery;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -269,7 +270,10 @@ public final class JobDesk {
   private CompletableFuture<JobList> list(JobRef ref) {
     return checked(ref, jobs -> jobs.ofAccount(ref.getAccount()))
         .thenApply(all ->
-            JobList.newBuilder().addAllJobs(all.stream().map(rechecks::shown).toList()).build());
+            JobList.newBuilder()
+                .addAllJobs(all.stream().map(rechecks::shown).toList())
+                .setLostBeforeMillis(ledgers.apply(ref.getLedgerShard()).lostBeforeMillis())
+                .build());
   }
 
   private CompletableFuture<JobRecord> checked(JobRef ref) {
@@ -373,7 +377,15 @@ public final class JobDesk {
 
   private <T> CompletableFuture<T> read(JobRef ref, Function<StoredJobs, T> read) {
     LedgerShard ledger = ledgers.apply(ref.getLedgerShard());
-    return ledger.readLatest(() -> read.apply(ledger.jobs()));
+    return ledger.readLatest(() -> {
+      if (ref.getId() != 0 && ledger.jobs().find(ref).isEmpty() && ledger.lostBeforeMillis() != 0) {
+        throw Code.NOT_FOUND.because(
+            ("the job is not known. Its ledger shard was lost, with the jobs that were made up to"
+                    + " %s at the latest, so such a job may have run in part or in whole")
+                .formatted(Instant.ofEpochMilli(ledger.lostBeforeMillis())));
+      }
+      return read.apply(ledger.jobs());
+    });
   }
 
   private JobLog logOf(JobRef ref) {

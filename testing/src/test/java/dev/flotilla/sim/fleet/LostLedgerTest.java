@@ -3,17 +3,24 @@ package dev.flotilla.sim.fleet;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.job.JobCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.World;
+import dev.flotilla.transport.Method;
+import dev.flotilla.usage.LedgerCalls;
+import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.job.JobRef;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +29,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A ledger shard loses all three disks, and is founded anew. Its account's data is elsewhere. */
 class LostLedgerTest {
   private static final List<String> LOST = List.of("site-7-a", "site-8-a", "site-9-a");
+  private static final long HOUR_MILLIS = 3_600_000;
 
   private final Fleet fleet = new Globe(3, 3, 1).boot(1);
   private final World world = fleet.world();
@@ -66,6 +74,47 @@ class LostLedgerTest {
     assertThat(rowsAfterWriting(1)).isEqualTo(quota - 1);
     assertThat(rowsAfterWriting(1)).isEqualTo(quota);
     assertThat(world.awaitFailure(Demand.write(edge, app)).code()).isEqualTo(Code.QUOTA_EXCEEDED);
+  }
+
+  @Test
+  void theListOfJobsAndAJobThatIsGoneSayThatTheLedgerWasLost() {
+    JobRef any =
+        JobRef.newBuilder()
+            .setLedgerShard(account.ledgerShard())
+            .setAccount(account.account())
+            .build();
+    JobRef job = any.toBuilder().setId(7).build();
+    assertThat(world.await(toLedger(JobCalls.LIST, any)).getLostBeforeMillis()).isZero();
+    assertThat(world.awaitFailure(toLedger(JobCalls.GET, job))).hasMessageContaining("not exist");
+
+    long lossMillis = edge.context().loop().wallMillis();
+    loseLedger();
+
+    assertThat(world.await(toLedger(JobCalls.LIST, any)).getLostBeforeMillis())
+        .isBetween(lossMillis, lossMillis + HOUR_MILLIS + 30_000);
+    assertThat(world.awaitFailure(toLedger(JobCalls.GET, job))).hasMessageContaining("was lost");
+  }
+
+  @Test
+  void soDoesTheAuditList() {
+    AuditQuery all =
+        AuditQuery.newBuilder()
+            .setLedgerShard(account.ledgerShard())
+            .setBeforeMicros(Long.MAX_VALUE)
+            .setLimit(10)
+            .build();
+    assertThat(world.await(toLedger(LedgerCalls.SEARCH_AUDIT, all)).getLostBeforeMillis()).isZero();
+
+    long lossMillis = edge.context().loop().wallMillis();
+    loseLedger();
+
+    assertThat(world.await(toLedger(LedgerCalls.SEARCH_AUDIT, all)).getLostBeforeMillis())
+        .isBetween(lossMillis, lossMillis + HOUR_MILLIS + 30_000);
+  }
+
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLedger(
+      Method<Q, A> method, Q request) {
+    return edge.shards().call(account.ledgerShard(), method, request, Fleet.PATIENCE);
   }
 
   private void loseLedger() {

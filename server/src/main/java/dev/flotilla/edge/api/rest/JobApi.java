@@ -167,8 +167,11 @@ public final class JobApi {
 
   private CompletableFuture<?> list(Claims.Api account) {
     return read(account, JobCalls.LIST, ref(account))
-        .thenApply(
-            all -> ApiJson.object("jobs", all.getJobsList().stream().map(JobViews::job).toList()));
+        .thenApply(all -> {
+          long lost = all.getLostBeforeMillis();
+          return ApiJson.object("jobs", all.getJobsList().stream().map(JobViews::job).toList())
+              .put("lost_before", lost == 0 ? null : Views.time(lost));
+        });
   }
 
   private CompletableFuture<?> results(Claims.Api account, ApiCall call) {

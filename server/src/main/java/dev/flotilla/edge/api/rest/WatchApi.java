@@ -113,6 +113,9 @@ public final class WatchApi {
         .putPOJO("unreachable", list.unreachable().stream().map(it -> "shard " + it).toList())
         .putPOJO("unreported", list.unreported())
         .put(
+            "lost_before",
+            list.lostBeforeMillis() == 0 ? null : Views.time(list.lostBeforeMillis()))
+        .put(
             "next_cursor",
             list.more() ? Long.toString(list.entries().getLast().getTimeMicros()) : null);
   }
