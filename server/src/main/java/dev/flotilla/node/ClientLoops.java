@@ -12,6 +12,7 @@ import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.node.cpu.HomeCore;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.transfer.Transfers;

@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.collect.ImmutableList;
+import dev.flotilla.node.cpu.BulkThreads;
 import dev.flotilla.object.ScratchDatabase;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.runtime.Buffer;

@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -13,7 +13,7 @@ import java.lang.invoke.MethodHandle;
 import java.util.concurrent.ThreadFactory;
 
 /** Linux's priority of one thread. Without privileges it can be lowered, and never raised again. */
-final class Niceness {
+public final class Niceness {
   private static final int PRIO_PROCESS = 0;
   private static final int LOWEST = 19;
 
@@ -52,7 +52,7 @@ final class Niceness {
   }
 
   /** Makes threads of which this many weigh as much as one ordinary thread. */
-  static ThreadFactory sharing(int threads, ThreadFactory factory) {
+  public static ThreadFactory sharing(int threads, ThreadFactory factory) {
     return task ->
         factory.newThread(() -> {
           new Niceness().shareWith(threads);

@@ -1,8 +1,8 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.node.CpuShare.Times;
+import dev.flotilla.node.cpu.CpuShare.Times;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -18,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
  * counts what other processes and guests take. A quota or a pause shows only in a sleeper's waking
  * late, so a thread of its own does both.
  */
-final class CpuShare {
+public final class CpuShare {
 
   private static final Path COUNTERS = Path.of("/proc/stat");
   private static final long MILLIS_PER_COUNT = 10;
@@ -63,12 +63,12 @@ final class CpuShare {
   private volatile int percent;
 
   /** It measures until the thread is interrupted. */
-  Thread start() {
+  public Thread start() {
     return Thread.ofPlatform().name("cpu-share").daemon().start(this::measure);
   }
 
   /** From 1 to 100, or 0 if there is nothing to tell the peers yet. For any thread. */
-  int percent() {
+  public int percent() {
     return percent;
   }
 

@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

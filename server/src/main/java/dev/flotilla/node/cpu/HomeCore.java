@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
@@ -21,7 +21,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * and the loop then needs milliseconds to fill the new core's cache. A loop that has to wait for
  * its core lets Linux choose again. The figures are in journal/thinner-path.md.
  */
-final class HomeCore {
+public final class HomeCore {
   private static final Duration PERIOD = Duration.ofMillis(100);
 
   /** A loop that runs for less than this part of the time finds its cache cold anyway. */
@@ -52,7 +52,7 @@ final class HomeCore {
     LOOPS.add(own);
   }
 
-  static void keep(Loop loop) {
+  public static void keep(Loop loop) {
     if (CoreAffinity.ofProcess().cores().cardinality() > 1) {
       loop.execute(() -> loop.repeat(PERIOD, PERIOD, new HomeCore()::review));
     }
@@ -63,7 +63,7 @@ final class HomeCore {
    * default, since no node knows what else runs on its machine. Where several hosts share one, it
    * shortens the median wait by a third: see journal/slowest-percent-of-a-fleet.md.
    */
-  static void keepNodeLoop(Loop loop) {
+  public static void keepNodeLoop(Loop loop) {
     Integer core = Integer.getInteger("flotilla.loopCore");
     if (core == null) {
       keep(loop);

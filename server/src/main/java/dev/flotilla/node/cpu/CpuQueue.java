@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;

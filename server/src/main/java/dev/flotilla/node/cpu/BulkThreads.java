@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import java.io.IOException;
 import java.nio.file.DirectoryStream;
@@ -36,7 +36,7 @@ public final class BulkThreads {
   }
 
   /** Makes further threads of their priority. */
-  static ThreadFactory among(ThreadFactory threads) {
+  public static ThreadFactory among(ThreadFactory threads) {
     return Niceness.sharing(WEIGHT_DIVISOR, threads);
   }
 

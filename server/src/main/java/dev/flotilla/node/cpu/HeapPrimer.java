@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;

@@ -1,4 +1,4 @@
-package dev.flotilla.node;
+package dev.flotilla.node.cpu;
 
 import static java.util.Objects.requireNonNull;
 
@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
-final class SqlWorkers implements TurnRunners {
+public final class SqlWorkers implements TurnRunners {
   /** When no worker has come for a task in this long, those at work have heavy ones. */
   private static final long STALL_NANOS = 500_000;
 
@@ -78,14 +78,14 @@ final class SqlWorkers implements TurnRunners {
 
   private long progressNanos;
 
-  SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
+  public SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
     this.largeMessages = new LargeMessageLimiter(loop::nanoTime, CORES);
     this.threads = Thread.ofPlatform().name("sql-", 1).daemon().stackSize(stackBytes).factory();
     this.maxThreads = maxThreads;
   }
 
-  SqlWorkers measuredBy(MeterRegistry metrics) {
+  public SqlWorkers measuredBy(MeterRegistry metrics) {
     metrics.gauge("flotilla.sql.workers.busy", busy, Holdings::total);
     metrics.gauge("flotilla.sql.workers.waiting", this, SqlWorkers::inLine);
     return this;
