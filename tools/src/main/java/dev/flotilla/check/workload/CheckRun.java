@@ -4,6 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.util.concurrent.RateLimiter;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Operation;
 import dev.flotilla.check.history.Operation.Name;

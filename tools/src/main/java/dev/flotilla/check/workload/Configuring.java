@@ -4,6 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.CaseFormat;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Operation.Change;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Setting;

@@ -3,11 +3,13 @@ package dev.flotilla.check.workload;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Operation.Edit;
 import dev.flotilla.check.history.Operation.Roster;
 import dev.flotilla.check.history.Operation.View;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import java.util.Set;
 
 /**

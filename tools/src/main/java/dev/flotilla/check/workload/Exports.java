@@ -2,11 +2,13 @@ package dev.flotilla.check.workload;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Export;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package dev.flotilla.check.workload;
 
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Operation.Name;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;

@@ -2,9 +2,11 @@ package dev.flotilla.check.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Audit;
 import dev.flotilla.check.history.Operation.Listing;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Sql;

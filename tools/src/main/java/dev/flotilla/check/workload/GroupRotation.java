@@ -1,5 +1,7 @@
 package dev.flotilla.check.workload;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
 import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.RecordedCall;

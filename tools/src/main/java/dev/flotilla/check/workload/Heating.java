@@ -1,5 +1,7 @@
 package dev.flotilla.check.workload;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
 import dev.flotilla.client.Sql;
 import java.time.Duration;
 import java.util.function.Supplier;

@@ -1,5 +1,7 @@
 package dev.flotilla.check.workload;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
 import dev.flotilla.check.history.Operation.LimitProbe;
 import dev.flotilla.check.history.Operation.LimitProbe.Action;
 import dev.flotilla.check.history.Operation.Name;

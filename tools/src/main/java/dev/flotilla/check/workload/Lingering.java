@@ -2,10 +2,12 @@ package dev.flotilla.check.workload;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.Resumption;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;

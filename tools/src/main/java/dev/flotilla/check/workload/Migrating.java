@@ -5,12 +5,15 @@ import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Operation.JobCall;
 import dev.flotilla.check.history.Operation.JobEnd;
 import dev.flotilla.check.history.Operation.JobRows;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.Sql;
 import java.util.ArrayList;

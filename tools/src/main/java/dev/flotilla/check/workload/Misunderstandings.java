@@ -3,6 +3,8 @@ package dev.flotilla.check.workload;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
 import dev.flotilla.check.history.Operation.Unsupported;
 import java.io.UncheckedIOException;
 import java.util.List;

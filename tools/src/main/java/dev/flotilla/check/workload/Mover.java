@@ -2,9 +2,10 @@ package dev.flotilla.check.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Move;
 import dev.flotilla.check.history.Operation.Name;
-import dev.flotilla.check.workload.Edges.Timed;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;

@@ -2,6 +2,9 @@ package dev.flotilla.check.workload;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Ascii;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.QuotaChange;
 import dev.flotilla.check.history.Operation.QuotaRead;

@@ -1,12 +1,13 @@
 package dev.flotilla.check.workload;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Chore;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.OldToken;
 import dev.flotilla.check.history.Operation.TokenUse;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.EdgeClient;
 
 /** Makes API tokens and revokes them, and tries each on every edge before and after. */

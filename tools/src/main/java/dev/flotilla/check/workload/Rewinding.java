@@ -3,12 +3,15 @@ package dev.flotilla.check.workload;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
+import dev.flotilla.check.call.Hrana;
 import dev.flotilla.check.history.Micros;
 import dev.flotilla.check.history.Operation.Overwrite;
 import dev.flotilla.check.history.Operation.Overwrite.Means;
 import dev.flotilla.check.history.Operation.Sight;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Sql;

@@ -3,10 +3,12 @@ package dev.flotilla.check.workload;
 import static java.util.stream.Collectors.toMap;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
 import dev.flotilla.check.history.Operation.Location;
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.Operation.StatusReading;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.AdminClient.Placement;
 import java.time.Duration;
 import java.util.List;

@@ -5,13 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
+import dev.flotilla.check.call.CheckedDatabase;
+import dev.flotilla.check.call.Edges;
+import dev.flotilla.check.call.Edges.Timed;
+import dev.flotilla.check.call.StreamOnSocket;
 import dev.flotilla.check.history.Operation.Close;
 import dev.flotilla.check.history.Operation.RepeatedCommit;
 import dev.flotilla.check.history.Operation.Transaction;
 import dev.flotilla.check.history.Operation.Transaction.Outcome;
 import dev.flotilla.check.history.Operation.Transaction.Step;
 import dev.flotilla.check.history.RecordedCall;
-import dev.flotilla.check.workload.Edges.Timed;
 import dev.flotilla.client.Answer;
 import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Reply;

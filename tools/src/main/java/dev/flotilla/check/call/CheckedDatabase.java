@@ -1,4 +1,4 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
 import dev.flotilla.check.history.Operation.Name;
 import dev.flotilla.check.history.RecordedCall;
@@ -7,13 +7,13 @@ import dev.flotilla.client.EdgeClient;
 import dev.flotilla.client.Sql;
 
 /** One object, and a token that reaches it. */
-record CheckedDatabase(Name name, String id, String token) {
-  DatabaseClient at(EdgeClient edge) {
+public record CheckedDatabase(Name name, String id, String token) {
+  public DatabaseClient at(EdgeClient edge) {
     return edge.database(name.account(), name.database(), token);
   }
 
   /** A query that needs no table. The caller records it. */
-  RecordedCall ping(EdgeClient via) {
+  public RecordedCall ping(EdgeClient via) {
     return Edges.send(via, edge -> at(edge).execute(Sql.of("SELECT 1"))).exchange();
   }
 }

@@ -1,4 +1,4 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;

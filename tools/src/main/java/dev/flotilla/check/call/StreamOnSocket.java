@@ -1,6 +1,6 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
-import static dev.flotilla.check.workload.Hrana.JSON;
+import static dev.flotilla.check.call.Hrana.JSON;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * One Hrana stream on a WebSocket of its own. Its replies take the form that they would have over
  * HTTP, so the same judges hear them.
  */
-final class StreamOnSocket implements WebSocket.Listener, AutoCloseable {
+public final class StreamOnSocket implements WebSocket.Listener, AutoCloseable {
   /** The errors of a whole pipeline. Any other is a statement's. */
   private static final Map<String, Integer> STATUSES =
       Map.of(
@@ -65,7 +65,7 @@ final class StreamOnSocket implements WebSocket.Listener, AutoCloseable {
   }
 
   /** Sends each statement without waiting for the one before. */
-  CompletableFuture<Reply<Answer>> execute(List<Sql> statements) {
+  public CompletableFuture<Reply<Answer>> execute(List<Sql> statements) {
     List<CompletableFuture<JsonNode>> responses = new ArrayList<>();
     for (Sql sql : statements) {
       ObjectNode request = JSON.createObjectNode().put("type", "execute");

@@ -1,4 +1,4 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON of sockets and cursors, for statements whose arguments and results are integers. */
-final class Hrana {
-  static final ObjectMapper JSON = new ObjectMapper();
+public final class Hrana {
+  public static final ObjectMapper JSON = new ObjectMapper();
 
   private Hrana() {}
 

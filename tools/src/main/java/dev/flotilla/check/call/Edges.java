@@ -1,4 +1,4 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
 import dev.flotilla.check.history.JsonLines;
 import dev.flotilla.check.history.Micros;
@@ -20,13 +20,13 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster's edges, and the record of what is sent to them. */
-final class Edges implements AutoCloseable {
+public final class Edges implements AutoCloseable {
   /** Longer than any call may take, so that the judges see one that hangs. */
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   /** A reply, with its body if the status was 2xx. */
-  record Timed<T>(RecordedCall exchange, @Nullable T body) {
-    <U> U map(Function<T, U> part, U otherwise) {
+  public record Timed<T>(RecordedCall exchange, @Nullable T body) {
+    public <U> U map(Function<T, U> part, U otherwise) {
       return body == null ? otherwise : part.apply(body);
     }
   }
@@ -36,17 +36,17 @@ final class Edges implements AutoCloseable {
   private final Http quiet = new Http();
   private final Streaming streaming = new Streaming();
 
-  Edges(ClusterFile cluster, Http http, JsonLines<Operation> history) {
+  public Edges(ClusterFile cluster, Http http, JsonLines<Operation> history) {
     this.edges =
         cluster.edges().stream().map(edge -> new EdgeClient(http, edge.url(), TIMEOUT)).toList();
     this.history = history;
   }
 
-  List<EdgeClient> all() {
+  public List<EdgeClient> all() {
     return edges;
   }
 
-  EdgeClient any() {
+  public EdgeClient any() {
     return edges.get(ThreadLocalRandom.current().nextInt(edges.size()));
   }
 
@@ -54,16 +54,16 @@ final class Edges implements AutoCloseable {
    * The same edge, through a thread that carries only the calls which have 3 s. A cold and starved
    * checker leaves answers unread for longer than that behind its queries.
    */
-  EdgeClient promptly(EdgeClient edge) {
+  public EdgeClient promptly(EdgeClient edge) {
     return new EdgeClient(quiet, edge.url(), TIMEOUT);
   }
 
-  Streaming streaming() {
+  public Streaming streaming() {
     return streaming;
   }
 
   /** Makes a call and waits for it. The caller records it. */
-  static <T> Timed<T> send(
+  public static <T> Timed<T> send(
       EdgeClient edge, Function<EdgeClient, CompletableFuture<Reply<T>>> call) {
     long start = Micros.now();
     Reply<T> reply = call.apply(edge).join();
@@ -85,13 +85,14 @@ final class Edges implements AutoCloseable {
         reply.body());
   }
 
-  <T extends Operation> T record(T operation) {
+  public <T extends Operation> T record(T operation) {
     history.add(operation);
     return operation;
   }
 
   /** Makes and records a call that no judge needs the details of. */
-  <T> Timed<T> chore(String purpose, Function<EdgeClient, CompletableFuture<Reply<T>>> call) {
+  public <T> Timed<T> chore(
+      String purpose, Function<EdgeClient, CompletableFuture<Reply<T>>> call) {
     Timed<T> timed = send(any(), call);
     record(new Chore(timed.exchange(), purpose));
     return timed;

@@ -1,4 +1,4 @@
-package dev.flotilla.check.workload;
+package dev.flotilla.check.call;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -23,26 +23,26 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that the client library lacks: sockets, cursors, protobuf and exports. */
-final class Streaming implements AutoCloseable {
+public final class Streaming implements AutoCloseable {
   private final HttpClient client =
       HttpClient.newBuilder()
           .version(HttpClient.Version.HTTP_1_1)
           .sslContext(Trust.forJdk())
           .build();
 
-  StreamOnSocket openSocket(EdgeClient edge, CheckedDatabase database) {
+  public StreamOnSocket openSocket(EdgeClient edge, CheckedDatabase database) {
     return new StreamOnSocket(client, edge, database);
   }
 
   /** Leaves its stream open. */
-  CompletableFuture<Reply<Answer>> cursor(
+  public CompletableFuture<Reply<Answer>> cursor(
       EdgeClient edge, CheckedDatabase database, @Nullable String baton, List<Sql> statements) {
     var body = BodyPublishers.ofString(Hrana.cursor(baton, statements).toString());
     return send(edge, database, "v3/cursor", HttpRequest.newBuilder().POST(body))
         .thenApply(reply -> reply.map(bytes -> Hrana.cursorAnswer(bytes, statements.size())));
   }
 
-  CompletableFuture<Reply<Answer>> protobuf(
+  public CompletableFuture<Reply<Answer>> protobuf(
       EdgeClient edge,
       CheckedDatabase database,
       @Nullable String baton,
@@ -53,7 +53,7 @@ final class Streaming implements AutoCloseable {
         .thenApply(reply -> reply.map(bytes -> Protobuf.answer(bytes, statements.size())));
   }
 
-  CompletableFuture<Reply<byte[]>> download(
+  public CompletableFuture<Reply<byte[]>> download(
       EdgeClient edge, CheckedDatabase database, String path) {
     return send(edge, database, path, HttpRequest.newBuilder());
   }
