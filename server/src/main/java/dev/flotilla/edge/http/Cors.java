@@ -2,6 +2,7 @@ package dev.flotilla.edge.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.flotilla.edge.http.parse.Head;
 import io.netty.handler.codec.http.HttpHeaderNames;
 
 /** Lets pages of any origin call. That is safe because every call needs a token, not a cookie. */

@@ -2,6 +2,8 @@ package dev.flotilla.edge.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.flotilla.edge.http.parse.Head;
+import dev.flotilla.edge.http.parse.RefusedHead;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Failure;

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;

@@ -2,6 +2,7 @@ package dev.flotilla.edge.http;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Buffer;
 import io.netty.util.AsciiString;

@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.runtime.Failure;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;

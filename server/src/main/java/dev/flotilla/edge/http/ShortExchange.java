@@ -3,6 +3,7 @@ package dev.flotilla.edge.http;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;

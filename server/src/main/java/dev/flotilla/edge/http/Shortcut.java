@@ -1,5 +1,6 @@
 package dev.flotilla.edge.http;
 
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 

@@ -1,7 +1,7 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.edge.http.parse;
 
-import static dev.flotilla.edge.http.Syntax.equalsIgnoreCase;
-import static dev.flotilla.edge.http.Syntax.malformed;
+import static dev.flotilla.edge.http.parse.Syntax.equalsIgnoreCase;
+import static dev.flotilla.edge.http.parse.Syntax.malformed;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.flotilla.runtime.Buffer;
@@ -52,7 +52,7 @@ public final class Head {
   private int idempotencyKey;
 
   /** False if the head has not all arrived. Throws {@code BAD_REQUEST} if it cannot be valid. */
-  boolean parse(byte[] input, int from, int until) {
+  public boolean parse(byte[] input, int from, int until) {
     reset(input, from);
     int limit = Math.min(until, from + MAX_BYTES);
     int at = requestLine(limit);
@@ -70,41 +70,41 @@ public final class Head {
   }
 
   /** A head that has bytes of its own. */
-  static Head of(Buffer whole) {
+  public static Head of(Buffer whole) {
     Head head = new Head();
     head.parse(Arrays.copyOf(whole.array(), whole.size()), 0, whole.size());
     return head;
   }
 
   /** Stands for a head that could not be parsed. */
-  static Head unreadable() {
+  public static Head unreadable() {
     return of(Buffer.wrap("- / HTTP/1.1\r\nConnection: close\r\n\r\n".getBytes(ISO_8859_1)));
   }
 
-  Buffer copyTo(Buffer out) {
+  public Buffer copyTo(Buffer out) {
     return out.put(bytes, start, end);
   }
 
   /** Where the body starts. */
-  int end() {
+  public int end() {
     return end;
   }
 
-  String method() {
+  public String method() {
     return text(methodStart, methodEnd);
   }
 
-  String target() {
+  public String target() {
     return text(methodEnd + 1, targetEnd);
   }
 
-  void forEachField(BiConsumer<String, String> action) {
+  public void forEachField(BiConsumer<String, String> action) {
     for (int field = 0; field < tableSize; field += OFFSETS) {
       action.accept(text(table[field + NAME], table[field + COLON]), value(field));
     }
   }
 
-  boolean isHttp10() {
+  public boolean isHttp10() {
     return http10;
   }
 
@@ -113,23 +113,23 @@ public final class Head {
     return Math.max(0, contentLength);
   }
 
-  boolean isChunked() {
+  public boolean isChunked() {
     return chunked;
   }
 
-  boolean keepsAlive() {
+  public boolean keepsAlive() {
     return !asksToClose && (asksToKeep || !http10);
   }
 
-  boolean expectsContinue() {
+  public boolean expectsContinue() {
     return expectsContinue && !http10;
   }
 
-  boolean isCompressed() {
+  public boolean isCompressed() {
     return compressed;
   }
 
-  boolean hasOrigin() {
+  public boolean hasOrigin() {
     return hasOrigin;
   }
 
@@ -164,7 +164,7 @@ public final class Head {
   }
 
   /** Empty if there is none. */
-  String bearerToken() {
+  public String bearerToken() {
     if (authorization == NONE) {
       return "";
     }

@@ -1,4 +1,4 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.edge.http.parse;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

@@ -1,6 +1,6 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.edge.http.parse;
 
-import static dev.flotilla.edge.http.Syntax.malformed;
+import static dev.flotilla.edge.http.parse.Syntax.malformed;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.runtime.Buffer;
@@ -11,7 +11,7 @@ import java.util.Set;
  * Finds one request's body among the bytes that follow its head, whether it has a length or comes
  * in chunks (RFC 9112, 7.1). Extensions and trailers are checked and dropped.
  */
-final class BodyDecoder {
+public final class BodyDecoder {
   /** Of a chunk's first line, and of the last chunk's with all the trailers. */
   private static final int MAX_FRAMING_BYTES = 4 << 10;
 
@@ -49,13 +49,13 @@ final class BodyDecoder {
   private int framingBytes;
   private String trailerName = "";
 
-  BodyDecoder(Head head) {
+  public BodyDecoder(Head head) {
     this.chunked = head.isChunked();
     this.leftBytes = head.contentLength();
     this.state = chunked ? State.FIRST_DIGIT : leftBytes > 0 ? State.DATA : State.DONE;
   }
 
-  boolean isDone() {
+  public boolean isDone() {
     return state == State.DONE;
   }
 
@@ -63,7 +63,7 @@ final class BodyDecoder {
    * Adds the body's bytes to {@code out}, and gives the offset at which it stopped. Throws {@code
    * BAD_REQUEST} if the chunks are malformed.
    */
-  int decode(byte[] bytes, int from, int until, Buffer out) {
+  public int decode(byte[] bytes, int from, int until, Buffer out) {
     int at = from;
     while (at < until && !isDone()) {
       if (state == State.DATA) {

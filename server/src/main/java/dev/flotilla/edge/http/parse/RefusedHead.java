@@ -1,4 +1,4 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.edge.http.parse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -7,11 +7,11 @@ import dev.flotilla.runtime.Failure;
 import java.util.regex.Pattern;
 
 /**
- * Reads on to the end of a head that is malformed or too large, for a {@link Service.Refuser},
- * which has to see the body. It keeps only the lines that it takes to find that and to answer. The
- * request is never run, and its connection takes no other.
+ * Reads on to the end of a head that is malformed or too large, for a {@link
+ * dev.flotilla.edge.http.Service.Refuser}, which has to see the body. It keeps only the lines that
+ * it takes to find that and to answer. The request is never run, and its connection takes no other.
  */
-final class RefusedHead {
+public final class RefusedHead {
   private static final Pattern KEPT =
       Pattern.compile("(?i)(content-length|content-type|transfer-encoding|expect|origin):");
 
@@ -20,20 +20,20 @@ final class RefusedHead {
   private final StringBuilder line = new StringBuilder();
   private boolean ended;
 
-  RefusedHead(Failure reason) {
+  public RefusedHead(Failure reason) {
     this.reason = reason;
   }
 
-  Failure reason() {
+  public Failure reason() {
     return reason;
   }
 
-  boolean hasEnded() {
+  public boolean hasEnded() {
     return ended;
   }
 
   /** Takes what belongs to the head, and gives the offset at which that ends. */
-  int onBytes(byte[] bytes, int from, int until) {
+  public int onBytes(byte[] bytes, int from, int until) {
     int at = from;
     while (at < until && !ended) {
       char next = (char) Byte.toUnsignedInt(bytes[at++]);
@@ -56,7 +56,7 @@ final class RefusedHead {
   }
 
   /** Of the lines so far. */
-  Head toHead() {
+  public Head toHead() {
     try {
       return Head.of(Buffer.wrap((kept + "Connection: close\r\n\r\n").getBytes(ISO_8859_1)));
     } catch (Failure malformed) {

@@ -1,4 +1,4 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.edge.http.parse;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
