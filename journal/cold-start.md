@@ -177,7 +177,7 @@ So the return cost far more than the kill. The likely cause is that a cold node 
 
 ## An idle node
 
-Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.Ticks`), and the JVM's search for unused locks is rarer.
+Each periodic timer had a phase of its own. Now they share the process's ticks (`runtime.netty.Ticks`), and the JVM's search for unused locks is rarer.
 Three idle sites, side by side on a busy machine, a few minutes after their start, for 20 s:
 
 | A host | Wake-ups a second | Of them, the loop's | The loop's CPU, of a core |

@@ -14,7 +14,7 @@ import dev.flotilla.edge.http.Service;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.node.cpu.HomeCore;
 import dev.flotilla.runtime.Futures;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transfer.Transfers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

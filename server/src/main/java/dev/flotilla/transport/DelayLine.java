@@ -1,7 +1,7 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.DirectSocket;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.netty.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,7 +1,7 @@
 package dev.flotilla.transport;
 
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;

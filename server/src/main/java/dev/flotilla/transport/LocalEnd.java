@@ -2,7 +2,7 @@ package dev.flotilla.transport;
 
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import java.time.Duration;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

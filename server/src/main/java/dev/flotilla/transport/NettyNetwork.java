@@ -9,7 +9,7 @@ import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FleetLevel;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
 import dev.flotilla.wire.catalog.NodeRecord;

@@ -1,6 +1,6 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.runtime.DirectSocket;
+import dev.flotilla.runtime.netty.DirectSocket;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import org.jspecify.annotations.Nullable;

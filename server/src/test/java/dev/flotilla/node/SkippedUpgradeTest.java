@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import dev.flotilla.runtime.FleetLevel;
-import dev.flotilla.runtime.NettyLoop;
 import dev.flotilla.runtime.Release;
+import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;

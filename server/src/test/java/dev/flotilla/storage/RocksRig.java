@@ -1,6 +1,6 @@
 package dev.flotilla.storage;
 
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -9,7 +9,7 @@ import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.Strain;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.TurnRunners;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;
 import java.util.ArrayDeque;

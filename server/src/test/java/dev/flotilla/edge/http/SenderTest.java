@@ -10,7 +10,7 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.NettyLoop;
+import dev.flotilla.runtime.netty.NettyLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.Epoll;
 import java.net.InetAddress;

@@ -1,9 +1,11 @@
-package dev.flotilla.runtime;
+package dev.flotilla.runtime.netty;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.SqlThread;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;

@@ -1,4 +1,4 @@
-package dev.flotilla.runtime;
+package dev.flotilla.runtime.netty;
 
 import static com.google.common.util.concurrent.Uninterruptibles.sleepUninterruptibly;
 import static java.util.concurrent.TimeUnit.SECONDS;

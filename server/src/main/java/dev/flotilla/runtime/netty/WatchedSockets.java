@@ -1,4 +1,4 @@
-package dev.flotilla.runtime;
+package dev.flotilla.runtime.netty;
 
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;

@@ -1,4 +1,4 @@
-package dev.flotilla.runtime;
+package dev.flotilla.runtime.netty;
 
 import java.time.Duration;
 import java.util.concurrent.ThreadLocalRandom;

@@ -1,4 +1,4 @@
-package dev.flotilla.runtime;
+package dev.flotilla.runtime.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;

@@ -1,0 +1,2 @@
+/** The production loop, on Netty's epoll. */
+package dev.flotilla.runtime.netty;
