@@ -30,6 +30,7 @@ We had built the refusal once before, and taken it out, because `reset()` of `dr
   We kept the transaction's right to drop the children afterward, which Knex's teardown and tables that refer to each other need.
 - **Plans replace names.** The old check of whether a statement uses an emptied child looked for its name in the text. A copy through a view passed, and a column with that name was refused. Now the compiled program's root pages decide.
   Likewise the sketch took any statement that writes two tables for one that cascades. That refuses triggers, and misses a table that refers to itself. SQLite compiles an action as a subprogram with no trigger's name, which `Footprint` sees.
+- **A failed `DROP` can keep its cascade.** A tester ran 2,400 random sequences, which held, and then found that a child's `RAISE(FAIL)` stops a `DROP` halfway, and that the `COMMIT` kept the deletes. We had noted only a `DROP` that finished. The rollback detector now watches a `DROP`, and one that SQLite has not undone loses its transaction.
 
 ## The close that comes late
 

@@ -81,6 +81,28 @@ final class DroppedParentsTest extends SessionFixture {
   }
 
   @Test
+  void aDropThatStopsHalfwayCommitsNothing() {
+    connect("CREATE TRIGGER t AFTER DELETE ON child BEGIN SELECT RAISE(FAIL, 'no'); END");
+    connect("UPDATE parent SET up = NULL");
+    Client client = connect("BEGIN");
+
+    assertThat(client.error("DROP TABLE parent")).endsWith("no");
+    assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
+    assertThat(connect().error("DROP TABLE parent")).startsWith("SQLITE_CONSTRAINT");
+    assertThat(connect().query("SELECT count(*) FROM child, parent")).isEqualTo("2");
+  }
+
+  @Test
+  void oneThatSqliteHasUndoneLeavesItsTransactionOpen() {
+    connect("CREATE TABLE strict (x REFERENCES parent); INSERT INTO strict VALUES (2)");
+    Client client = connect("BEGIN; INSERT INTO other VALUES (7)");
+
+    assertThat(client.error("DROP TABLE parent")).contains("FOREIGN KEY constraint failed");
+    client.run("COMMIT");
+    assertThat(connect().query("SELECT * FROM child, other")).isEqualTo("1|7");
+  }
+
+  @Test
   void aCachedQueryDoesNotSeeTheEmptiedChild() {
     Client client = connect();
     String count = "SELECT count(*) FROM young";

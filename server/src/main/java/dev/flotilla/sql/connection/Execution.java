@@ -338,13 +338,13 @@ final class Execution {
   }
 
   /**
-   * Has the rollback detector watch a statement that may fail and yet leave its triggers' rows in
-   * an open transaction. False if that has to wait for the write lock, as the statement would.
+   * Has the rollback detector watch a statement that may fail and yet leave the rows of its
+   * triggers, or of a DROP's cascades, in an open transaction. False if that has to wait for the
+   * write lock, as the statement would.
    */
   private boolean watch(Prepared current) {
-    if (!current.writes()
-        || !current.traits().writesThroughTriggers()
-        || connection.isAutocommit()) {
+    boolean mayLeaveRows = current.traits().writesThroughTriggers() || dropsMainTable();
+    if (!current.writes() || !mayLeaveRows || connection.isAutocommit()) {
       return true;
     }
     if (!tally.isWatchedForRollback() && !takeWriteLock()) {
@@ -378,6 +378,15 @@ final class Execution {
     // With no trigger to write first, whatever was kept includes rows of the statement's own.
     return file.isSealed()
         || (connection.totalChanges() > changesBefore && connection.changes() > 0);
+  }
+
+  private boolean dropsMainTable() {
+    return prepared().kind() == Kind.DROP && !prepared().traits().writtenTables().names().isEmpty();
+  }
+
+  /** Whether a DROP that failed, as at a trigger's {@code RAISE(FAIL)}, has left rows deleted. */
+  boolean droppedHalfway() {
+    return dropsMainTable() && !connection.rowsByTable().names().isEmpty() && keptChanges();
   }
 
   /** Whether it is known to have changed rows of the main database, undone or not. */

@@ -767,7 +767,9 @@ public final class Runner {
     execution.prepared().statement().reset();
     boolean mayLackUndo = mayStopHalfway || (code == ResultCode.ERROR && execution.wasReplacing());
     boolean mayBeHalfDone =
-        (mayLackUndo && execution.mayHaveLeftRows()) || connection.rowUpdate().wasRefused();
+        (mayLackUndo && execution.mayHaveLeftRows())
+            || connection.rowUpdate().wasRefused()
+            || execution.droppedHalfway();
     if (execution.keptChanges()) {
       keepEffect(execution.hasSeenRows());
     } else if (execution.mayHaveLeftRows() && execution.prepared().traits().mayInsert()) {

@@ -145,6 +145,15 @@ class ApiTest {
     assertThat(wire.call("POST", "/v2/pipeline", jwt, EMPTY).message()).contains("expired");
   }
 
+  @ParameterizedTest
+  @CsvSource({"libsql-remote-0.9.0, true", "libsql-remote-go-1a2b3c, true", "other-1.0, false"})
+  void aHostIsToldIfTheClientCannotReadAnInfinity(String version, boolean refuses) {
+    String path = "/db/acme/my--app/v2/pipeline";
+    wire.call("POST", path, rig.groupToken(), EMPTY, "X-Libsql-Client-Version: " + version);
+
+    assertThat(rig.peers.queries.getFirst().getGrant().getRefusesInfinity()).isEqualTo(refuses);
+  }
+
   @Test
   void aTokenWithForeignKeysOffIsMintedOnlyOnceEveryNodeKnowsIt() {
     String mint = DATABASES + "/my--app/auth/tokens?foreign_keys=off";

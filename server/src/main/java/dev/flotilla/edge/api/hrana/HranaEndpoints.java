@@ -178,7 +178,9 @@ public final class HranaEndpoints {
             ? LibsqlClient.of(request, access.grant(), urls, clientLoop.context())
             : null;
     QueryEndpoint endpoint =
-        new QueryEndpoint(libsql == null ? access : access.refusingInfinity(), target.format);
+        new QueryEndpoint(
+            LibsqlClient.readsInfinity(request) ? access : access.refusingInfinity(),
+            target.format);
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
 final class LibsqlClient {
   static final String HEADER = "x-libsql-client-version";
 
-  private static final Pattern VERSION = Pattern.compile("libsql-remote-(?!go-).*");
+  private static final String FAMILY = "libsql-remote-";
+  private static final Pattern VERSION = Pattern.compile(FAMILY + "(?!go-).*");
 
   /** All that it sends, as it sends them. A proxy that writes the head anew shows by any change. */
   private static final List<String> FIELDS =
@@ -83,6 +84,11 @@ final class LibsqlClient {
         urls.originOf(request, request.hasOnlyFields(FIELDS))
             .map(origin -> origin + "/" + String.join("/", base)),
         request.parameter(KEYS).filter("off"::equals).isPresent());
+  }
+
+  /** This client and libSQL's Go client take JSON's {@code 1e999} for an error. */
+  static boolean readsInfinity(RequestHead request) {
+    return !request.header(HEADER).startsWith(FAMILY);
   }
 
   /** The baton with which its next stream begins. */
