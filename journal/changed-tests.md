@@ -247,7 +247,7 @@ A review by a non-author read every change to a test, a rig, a judge or a worklo
 | `IndexUpgradeTest.noStatementUsesAnIndexUntilItHasBeenRebuilt` | Stricter for answers, with a stale index that shows and many more speeds. It **demands less** of progress: the owner may have to run `REINDEX`, which is a known issue. |
 | `IndexUpgradeTest`, the rest; `StoredColumnsTest` | Sound: they check the refusal where they checked the trigger. `DROP INDEX` ahead of a failed rebuild is now in `StaleIndexesTest`. `@NeedsLongReals` skips nothing on x86. |
 | Three of `session.KnownBugsTest`, now in `SqliteLimitsTest` | They now assert what SQLite does, and the SQL page states each limit. That is a **change of a promise**, and no fix. |
-| `host.RestoreTest.startSlowRestore` | Sound: the restore is slowed again after it was made faster, and must still outlast 5 s. |
+| `host.copy.RestoreTest.startSlowRestore` | Sound: the restore is slowed again after it was made faster, and must still outlast 5 s. |
 | `AuditTest`, `AuditOfFleetTest`, and the end-to-end tests of the audit list | Stricter for losses. The end-to-end tests now wait for an entry, as the manual's "normally within a second" allows. `aCallIsListedAtOnceAtAnotherEdge` bounds that in virtual time. |
 | `e2e/known/backup-fleet-rotation.mjs`, deleted; `backup.test.ts`; `backup-refusals.test.ts` | Stricter: the rotation must get 504 and be in force, and an older backup is refused until it is accepted. |
 | `Workload.light` | Sound: only the test of forty sites uses it. The full workload has all its clients and accounts. |

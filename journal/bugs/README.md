@@ -104,7 +104,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
 | [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
-| [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
+| [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
 | [The catalog's backup got a gap after 30 s without its store](catalog-gap-despite-room.md) | The backup gets a gap only once there is no room for the log that it lacks | partly fixed | `TrimmingTest.theSequencerKeepsWhatTheBackupLacksUntilThatHasIt` and `soDoesTheNextSequencer`; for what is left, `evenIfItWasAwayAndHasHadToCopyTheCatalog`, expected to fail | While the store is away, each control node's disk holds up to a million more entries. A checkpoint has one more field, which release 0.4.0 ignores. |
 | [With the embedded store, a control process that was paused in a write blocked its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | fixed | `SqliteCatalogStoreTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, `e2e/src/paused-control.test.ts` | such a takeover takes 2 s longer than another, and the time to copy the store. `catalog.db` is a link afterward. Each operation on an embedded store looks at that name twice |
 | [The operator's job failed in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | fixed | `SuspendedAccountTest.theOperatorsJobStillRuns` and `theOperatorCanRetryWhatTheSuspensionFailed` | The fix needs level 5. |
@@ -213,7 +213,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [With a slow leader's clock, a branch had writes sent 0.6 s after its time](core3-slow-leader-restore.md) | C16, C20 | fixed | `CommitTimeTest` | none |
 | [Hosts that started with a slow clock lost history when it was put right](core3-slow-start-expires-history.md) | U25, F2 | fixed | `CommitTimeTest.hostsThatStartWithSlowClocksLoseNoHistoryWhenThoseArePutRight` | none |
 | [Over HTTPS, a paused edge carried out a delete whose client had given up](core3-tls-late-delete.md) | B8, C2 | fixed | `e2e/src/late-changes.test.ts`, "is no younger for the bytes that follow it" | each loop that serves clients wakes 10 times a second. A change that is followed by other bytes counts as up to 0.2 s older than it is, or as old as the loop's stall. |
-| [After its target's failover, a frozen database waited behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | fixed | `host.MovesTest.aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes` | none |
+| [After its target's failover, a frozen database waited behind older stuck moves](core4-frozen-move-waits.md) | C31, F8 | fixed | `host.move.MovesTest.aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes` | none |
 | [A member that was away trusted a disk that its node had left](core4-old-mark-unknown-life.md) | B8, B9, F3 | fixed | `RestartRuleTest.aMemberThatMissedANodesStayElsewhereDoesNotTrustTheDiskThatItLeft` and the three after it, `RandomFaultsTest.staysSafeAndHealsWhenNodesMoveWhileAnotherIsLongAway` | A name and up to 7 bytes in each membership, for each node that has ever recovered in that shard. Not timed. |
 | [With one host down, one slow clock backdated every new database](core4-one-slow-host-backdates.md) | C16, C17 | fixed | `BirthTimeTest` | A branch of a commit that is dated ahead has no history until that time |
 | [A restart after slow clocks were put right expired history early](core4-restart-after-slow-clock.md) | U25, F2 | fixed | `CommitTimeTest.aRestartAfterSlowClocksArePutRightLosesNoHistory`, `CommitTimeTest.clocksThatAllGoBackAndReturnLoseNoHistory` | After most of a shard's clocks have been set back and forth, history outstays its period by that much, or by one period at most |
@@ -390,7 +390,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A keyed write that was repeated at once got 503](record-repeat-dies-with-first.md) | D9, D6 | fixed | `WaitingRequestsTest.aRepeatOutlivesAFirstRequestWhoseClientHasGone` | none |
 | [A short restore in place refused the queries that were under way](record-restore-refuses-queries.md) | C22 | fixed | `RestoreTest.aWriteThatWaitsForTheLockIsToBeSentAgainAndThenRuns` | a long read that a restore stops runs again from its start |
 | [Half a transaction committed after a refused `RELEASE`](record10-failed-release-half-commits.md) | D3, D14 | fixed | `RefusedReleaseTest` | a call or two into SQLite for each `RELEASE`; not measured |
-| [A leader's clock that was 11 h ahead for 3 s ended restores to a time for 11 h](record10-fast-clock-ends-restores.md) | C17, C21, U25 | fixed | `CommitTimeTest.aLeadersShortJumpAheadDatesNoCommit`, `host.RestoreTest.aLeadersJumpAheadDoesNotDateARestore`, `BirthTimeTest.aSequencerWhoseClockHasJustJumpedAheadComparesItFirst` | After a node's clock jumps ahead, its commits and creates wait for one comparison: a round trip to both other members, or 1 s if one is silent. |
+| [A leader's clock that was 11 h ahead for 3 s ended restores to a time for 11 h](record10-fast-clock-ends-restores.md) | C17, C21, U25 | fixed | `CommitTimeTest.aLeadersShortJumpAheadDatesNoCommit`, `host.copy.RestoreTest.aLeadersJumpAheadDoesNotDateARestore`, `BirthTimeTest.aSequencerWhoseClockHasJustJumpedAheadComparesItFirst` | After a node's clock jumps ahead, its commits and creates wait for one comparison: a round trip to both other members, or 1 s if one is silent. |
 | [A standby with a fast clock took over, and its first creates were dated ahead](record11-fast-new-sequencer.md) | C17, U25 | fixed | `BirthTimeTest.andSoDoesAFastOneThatHasJustTakenOver` | a new sequencer's first creates wait for a round trip to the hosts, or 1 s if too few answer |
 | [A keyed write was applied twice if its repeat was spelled otherwise](record2-key-depends-on-argument-order.md) | D24, D6 | fixed | `FingerprintsTest`; `DeduplicatorTest.aRepeatIsKnownByItsFormerKeyAndWithoutItsClose` | a second hash and look-up for each keyed request; not measured |
 | [Another transaction's COMMIT under the same key was acknowledged, and lost](record2-keyed-commit-of-other-transaction.md) | B8, D2, D3 | fixed | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame`, `norDoesAStatementRepeatOneWhoseStoredTextWasAnother` | a hash of each request that leaves a transaction open; not measured |
@@ -495,7 +495,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A keyed repeat went on without its own PRAGMA](streams4-repeat-drops-pragma.md) | D16, D24 | fixed | `DeduplicatorTest.norDoesItGoOnWithoutOneThatTheFirstStreamAlreadyHad` | Such a repeat gets its results, and its stream ends. |
 | [A keyed repeat with stored SQL lost its stream](streams4-repeat-with-stored-sql.md) | D16, D24 | fixed | `DeduplicatorTest.aRepeatThatStoresSqlGetsAStreamOfItsOwn` and `aRepeatKeepsWhatItsStreamHadStoredAndSet` | the baton of a stream with stored SQL is a few bytes longer |
 | [Dropping a late commit left another client's request unanswered for good](streams6-drop-forgets-answer.md) | D9, D6, D24, C29 | fixed | `LateCommitsTest.anAnswerThatWaitsBehindALostCommitStillLeaves` | none |
-| [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
+| [A script that had lost time to a restore was torn if it then waited for the lock](streams6-queued-script-torn.md) | C22, D9 | fixed | `host.copy.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp` | none |
 | [At a round trip of about 25 ms, half of the waiting writes outlived their token](streams6-watchdog-skips-half.md) | S8, D30 | fixed | `LateCommitsTest.theEdgeIsAskedAboutEveryWaitingWrite` | A request may be asked about 20 ms later. |
 | [On a backed-up WebSocket, a read transaction expired while its answer waited](streams8-answer-behind-backlog-expires.md) | D9, D20 | fixed | `SocketTest.aStreamWhoseAnswerWaitsBehindAnothersIsNeverIdleForLong`, `aStreamIsKeptUntilItsClientHasReadWhatTheNetworkTook`, `butNotForEverIfItAnswersNoPing` | while a socket is backed up, each of its streams without the write lock sends an empty pipeline every 5 s; a ping for each MiB |
 | [A stopping edge exited under a WebSocket whose queries overlapped](streams8-busy-socket-cut-at-stop.md) | O14 | fixed | `SocketTest.atTheLastCallAnAnswerWaitsForTheQueryThatOverlapsIt`, `aStopBeginsNothingThatItsExitWillCutOff`, `soASocketThatIsNeverQuietGivesUpTheLockAndHearsWhatWasNotRun` | in a stop's last 4 s, such a socket's answers can be 3 s late; one with open streams runs nothing new in the last second |

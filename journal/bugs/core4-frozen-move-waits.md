@@ -2,7 +2,7 @@
 
 - **Promise:** C31, F8
 - **State:** fixed
-- **Test:** `host.MovesTest.aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes`
+- **Test:** `host.move.MovesTest.aNewLeaderGoesOnWithAFrozenMoveBeforeOlderOnes`
 - **Cost:** none
 
 An independent test of this round's fixes found it. It was new with d0550b92, which lets moves overtake stuck ones. Beside 120 stuck moves, a database was down for 14.7 s.

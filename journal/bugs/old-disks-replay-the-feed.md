@@ -2,7 +2,7 @@
 
 - **Promise:** B8, C32
 - **State:** fixed, but for a limit
-- **Test:** `ReplayedFeedTest`, `host.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail
+- **Test:** `ReplayedFeedTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail
 - **Cost:** An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted.
 
 An independent test showed both on real processes. Two disks were set back, and the shard had a leader for a moment before a witness halted it.

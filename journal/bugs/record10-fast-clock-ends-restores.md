@@ -2,7 +2,7 @@
 
 - **Promise:** C17, C21, U25
 - **State:** fixed
-- **Test:** `CommitTimeTest.aLeadersShortJumpAheadDatesNoCommit`, `host.RestoreTest.aLeadersJumpAheadDoesNotDateARestore`, `BirthTimeTest.aSequencerWhoseClockHasJustJumpedAheadComparesItFirst`
+- **Test:** `CommitTimeTest.aLeadersShortJumpAheadDatesNoCommit`, `host.copy.RestoreTest.aLeadersJumpAheadDoesNotDateARestore`, `BirthTimeTest.aSequencerWhoseClockHasJustJumpedAheadComparesItFirst`
 - **Cost:** After a node's clock jumps ahead, its commits and creates wait for one comparison: a round trip to both other members, or 1 s if one is silent.
 
 An independent check of clients' records found it. One host's clock went ahead and back under steady writes, while the two others were right. Afterward the databases that it led refused every new time,

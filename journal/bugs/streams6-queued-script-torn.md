@@ -2,7 +2,7 @@
 
 - **Promise:** C22, D9
 - **State:** fixed
-- **Test:** `host.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp`
+- **Test:** `host.copy.RestoreTest.norDoesOneThatWaitsForTheLockUntilItsTimeIsNearlyUp`
 - **Cost:** none
 
 An independent test of [that fix](core4-restore-tears-script.md) found it. The script got `SQLITE_BUSY` with 6 of its 100 statements applied.

@@ -75,38 +75,38 @@ public final class HostRig {
   public static final int SHARD = 1000;
   public static final int OTHER_SHARD = 1001;
   public static final List<String> HOSTS = List.of("a", "b", "c");
-  static final Grant GRANT = Grant.newBuilder().setAccount(1).build();
+  public static final Grant GRANT = Grant.newBuilder().setAccount(1).build();
   public static final Duration HISTORY = Duration.ofSeconds(100);
 
-  final World world;
+  public final World world;
 
   /** Whether the clients of queued requests are still there. */
   public boolean clientsWait = true;
 
   /** Whether all clients could hang up unnoticed. */
-  boolean isEdgeUnsure;
+  public boolean isEdgeUnsure;
 
   /** Its client has done so, which shows only once the edge is asked to look. */
-  Attempt silentlyGone = Attempt.getDefaultInstance();
+  public Attempt silentlyGone = Attempt.getDefaultInstance();
 
   /** The attempts whose clients the edge has been asked to look for. */
-  final List<Attempt> lookedFor = new ArrayList<>();
+  public final List<Attempt> lookedFor = new ArrayList<>();
 
-  Duration lookTime = Duration.ZERO;
+  public Duration lookTime = Duration.ZERO;
 
   /** One whose client has gone, or whose token is dead. */
-  boolean edgeHasRestarted;
+  public boolean edgeHasRestarted;
 
   public Attempt unawaited = Attempt.getDefaultInstance();
 
   /** Whether the tokens of all requests have been rotated. */
-  boolean areTokensDead;
+  public boolean areTokensDead;
 
-  boolean isOverLimit;
-  Duration history = HISTORY;
-  Duration routingAge = Duration.ZERO;
+  public boolean isOverLimit;
+  public Duration history = HISTORY;
+  public Duration routingAge = Duration.ZERO;
 
-  final ShardClient client;
+  public final ShardClient client;
 
   private final Map<Integer, Long> cursors = new HashMap<>();
   private final Map<String, Host> hosts = new HashMap<>();
@@ -118,9 +118,9 @@ public final class HostRig {
   private Runnable onSqlClock = () -> {};
 
   /** All hosts share it. */
-  final Scratch scratch;
+  public final Scratch scratch;
 
-  HostRig(Path temporary, long objectMemoryBytes) {
+  public HostRig(Path temporary, long objectMemoryBytes) {
     this(temporary, objectMemoryBytes, Limits.DEFAULT);
   }
 
@@ -187,7 +187,7 @@ public final class HostRig {
             .build());
   }
 
-  Database branch(Seed seed) {
+  public Database branch(Seed seed) {
     return create(Database.newBuilder().setSeed(seed), seed.getShard());
   }
 
@@ -213,7 +213,7 @@ public final class HostRig {
   }
 
   /** Logs what a restore from a backup does at a move's source, which host {@code a} must lead. */
-  void restoreSource(Database moving) {
+  public void restoreSource(Database moving) {
     int shard = moving.getRoute().getShard();
     feed(shard, Entry.newBuilder().setDatabaseChanged(moving));
     ShardLeader leader = requireNonNull(hosts.get("a")).leader(shard);
@@ -229,7 +229,7 @@ public final class HostRig {
     return world.await(snapshot(database, TakeSnapshot.newBuilder()));
   }
 
-  CompletableFuture<Snapshot> snapshot(Database database, TakeSnapshot.Builder take) {
+  public CompletableFuture<Snapshot> snapshot(Database database, TakeSnapshot.Builder take) {
     return call(
         database.getRoute().getShard(),
         CopyCalls.SNAPSHOT,
@@ -269,7 +269,7 @@ public final class HostRig {
     return answer;
   }
 
-  void duringNextTurn(Runnable meanwhile) {
+  public void duringNextTurn(Runnable meanwhile) {
     holdsTurns = true;
     world.runUntil(() -> !heldTurns.isEmpty());
     holdsTurns = false;
@@ -289,7 +289,7 @@ public final class HostRig {
     assertThat(looks).hasValueGreaterThan(100);
   }
 
-  CompletableFuture<Void> enforce(Database database) {
+  public CompletableFuture<Void> enforce(Database database) {
     return call(SHARD, ShardCalls.ENFORCE, database.getRoute()).thenRun(() -> {});
   }
 
@@ -311,7 +311,7 @@ public final class HostRig {
     return requireNonNull(hosts.get(host)).leader(SHARD);
   }
 
-  SummaryOrBuilder summary(String host) {
+  public SummaryOrBuilder summary(String host) {
     return leader(host).state().summary();
   }
 
@@ -372,7 +372,7 @@ public final class HostRig {
   }
 
   /** How many page records a host has of a shard. */
-  int pageRecords(String host, int shard) {
+  public int pageRecords(String host, int shard) {
     return keys(host, shard, 'p');
   }
 
@@ -460,7 +460,7 @@ public final class HostRig {
     world.runFor(Duration.ofSeconds(5));
   }
 
-  void backUpWith(CompletableFuture<Boolean> outcome) {
+  public void backUpWith(CompletableFuture<Boolean> outcome) {
     hosts.values().forEach(it -> it.backUpWith(_ -> outcome));
   }
 

@@ -44,7 +44,7 @@ public final class MoveRig {
     return conclude(moving);
   }
 
-  Database start(Database database, int shard) {
+  public Database start(Database database, int shard) {
     Route.Builder destination =
         database.getRoute().toBuilder().setShard(shard).setSequence(rig.nextSequence());
     Database moving = database.toBuilder().setMovingTo(destination).build();
@@ -52,20 +52,20 @@ public final class MoveRig {
     return moving;
   }
 
-  EndMove awaitReport(Database moving) {
+  public EndMove awaitReport(Database moving) {
     rig.world.runUntil(() -> reports.containsKey(moving.getMovingTo()), Duration.ofMinutes(2));
     return reports.remove(moving.getMovingTo());
   }
 
-  void awaitArrival(Database moving) {
+  public void awaitArrival(Database moving) {
     assertThat(awaitReport(moving).getObstacle()).isEmpty();
   }
 
-  Stage bar(Database moving) {
+  public Stage bar(Database moving) {
     return rig.world.await(tryToBar(moving)).getStage();
   }
 
-  CompletableFuture<Departure> tryToBar(Database moving) {
+  public CompletableFuture<Departure> tryToBar(Database moving) {
     var barred = Departure.newBuilder().setDestination(moving.getMovingTo()).setStage(Stage.BARRED);
     Depart bar = Depart.newBuilder().setSource(moving.getRoute()).setDeparture(barred).build();
     return rig.call(moving.getRoute().getShard(), MoveCalls.BAR, bar);
@@ -75,7 +75,7 @@ public final class MoveRig {
     return end(moving, moving.getMovingTo(), moving.getRoute());
   }
 
-  void abandon(Database moving) {
+  public void abandon(Database moving) {
     end(moving, moving.getRoute(), moving.getMovingTo());
   }
 

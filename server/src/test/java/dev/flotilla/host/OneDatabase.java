@@ -30,15 +30,15 @@ public abstract class OneDatabase {
     rig.run(database, "CREATE TABLE t(v)");
   }
 
-  long objectMemoryBytes() {
+  protected long objectMemoryBytes() {
     return 1 << 20;
   }
 
-  List<String> hostsOfOtherShard() {
+  protected List<String> hostsOfOtherShard() {
     return HostRig.HOSTS;
   }
 
-  Limits limits() {
+  protected Limits limits() {
     return Limits.DEFAULT;
   }
 

@@ -9,7 +9,7 @@ import dev.flotilla.edge.live.EventIds;
 import dev.flotilla.edge.live.TableFilter;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.query.Access;
-import dev.flotilla.host.ModelReplica;
+import dev.flotilla.host.sync.ModelReplica;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.shard.Grant;

@@ -1,0 +1,100 @@
+package dev.flotilla.host.copy;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.host.HostRig;
+import dev.flotilla.host.OneDatabase;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sqlite.Sqlite;
+import dev.flotilla.transfer.Transfers;
+import dev.flotilla.transfer.Upload;
+import dev.flotilla.transfer.Whereabouts;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Route;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The call with an upload's last part gets no answer. */
+class LostUploadTest extends OneDatabase {
+  @TempDir private Path temporary;
+
+  @Test
+  void oneThatDidNotCommitIsSentAgain() {
+    Database target = rig.create();
+    world.await(upload(target, /* isDelivered= */ false));
+
+    assertThat(rig.number(target, "SELECT x FROM u")).isEqualTo(7);
+  }
+
+  @Test
+  void oneThatCommittedIsRecognized() {
+    Database target = rig.create();
+    world.await(upload(target, /* isDelivered= */ true));
+
+    assertThat(rig.number(target, "SELECT x FROM u")).isEqualTo(7);
+    assertThat(rig.snapshot(target).getRevision().getVersion()).isEqualTo(1);
+  }
+
+  @Test
+  void otherContentDoesNotPassForIt() {
+    Database target = rig.create();
+    Upload upload = begin(target, /* isDelivered= */ false);
+    rig.run(target, "CREATE TABLE u AS SELECT 8 AS x");
+
+    assertThat(world.awaitFailure(upload.finish()).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail() {
+    Database target = rig.create();
+    CompletableFuture<Boolean> backup = new CompletableFuture<>();
+    rig.backUpWith(backup);
+    CompletableFuture<String> upload = upload(target, /* isDelivered= */ true);
+
+    world.runFor(Duration.ofSeconds(8));
+    assertThat(upload).isNotDone();
+    backup.complete(false);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(upload).isCompletedWithValue(target.getRoute().getId());
+  }
+
+  private CompletableFuture<String> upload(Database target, boolean isDelivered) {
+    return begin(target, isDelivered).finish();
+  }
+
+  private Upload begin(Database target, boolean isDelivered) {
+    Whereabouts losesFirstCall =
+        new Whereabouts() {
+          private int calls;
+
+          @Override
+          public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
+            if (calls++ > 0) {
+              return attempt.apply(target.getRoute());
+            }
+            return (isDelivered ? attempt.apply(target.getRoute()) : completedFuture(null))
+                .thenApply(_ -> {
+                  throw Code.OUTCOME_UNKNOWN.because("no answer");
+                });
+          }
+        };
+    Upload upload =
+        new Transfers(
+                world.context("test"),
+                rig.client,
+                Sqlite::load,
+                Runnable::run,
+                temporary,
+                new FairPool(1 << 30))
+            .upload(rig.snapshot(target), "app", HostRig.GRANT, losesFirstCall);
+    world.await(upload.write(ByteString.copyFromUtf8("CREATE TABLE u AS SELECT 7 AS x;")));
+    return upload;
+  }
+}
