@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoints, so they change in memory. A new record is also stored at once, so a scan of the
  * store finds every key, and has the latest values after {@link #store}.
  */
-final class CachedRecords<K, T extends MessageLite> {
+public final class CachedRecords<K, T extends MessageLite> {
   private final class Cached extends WriteBackCache.Value {
     final byte[] key;
     T record;
@@ -37,19 +37,19 @@ final class CachedRecords<K, T extends MessageLite> {
   private final Parser<T> parser;
   private final WriteBackCache<K, Cached> cache;
 
-  CachedRecords(View store, Function<K, byte[]> keys, Parser<T> parser, int capacity) {
+  public CachedRecords(View store, Function<K, byte[]> keys, Parser<T> parser, int capacity) {
     this.store = store;
     this.keys = keys;
     this.parser = parser;
     this.cache = new WriteBackCache<>(this::load, () -> capacity);
   }
 
-  @Nullable T get(K id) {
+  public @Nullable T get(K id) {
     Cached cached = cache.get(id);
     return cached == null ? null : cached.record;
   }
 
-  void put(K id, T record, Batch batch) {
+  public void put(K id, T record, Batch batch) {
     Cached cached = cache.get(id);
     if (cached == null) {
       cached = new Cached(keys.apply(id), record);
@@ -61,7 +61,7 @@ final class CachedRecords<K, T extends MessageLite> {
     cache.markChanged(cached);
   }
 
-  void delete(K id, Batch batch) {
+  public void delete(K id, Batch batch) {
     cache.remove(id);
     batch.delete(Space.STATE, keys.apply(id));
   }
@@ -73,7 +73,7 @@ final class CachedRecords<K, T extends MessageLite> {
   }
 
   /** See {@link WriteBackCache#store}. */
-  boolean store(int limit, Batch batch) {
+  public boolean store(int limit, Batch batch) {
     return cache.store(limit, batch);
   }
 

@@ -24,7 +24,7 @@ public final class FullestAccounts {
   }
 
   /** Reads every balance, each keyed by {@code prefix} and its account, so call it off the loop. */
-  static Fullest scan(View store, byte[] prefix, int limit) {
+  public static Fullest scan(View store, byte[] prefix, int limit) {
     try (View.Scan balances = store.scanPrefix(Space.STATE, prefix)) {
       return of(
           Stream.iterate(balances, View.Scan::next, same -> same)

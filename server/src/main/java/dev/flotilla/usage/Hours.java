@@ -51,7 +51,7 @@ public final class Hours {
   /** Whether the store is known to have the first whole hour, so that no report need look. */
   private boolean isDated;
 
-  Hours(View store, int shard, BooleanSupplier hasUsage) {
+  public Hours(View store, int shard, BooleanSupplier hasUsage) {
     this.store = store;
     this.shard = shard;
     this.hasUsage = hasUsage;
@@ -66,13 +66,13 @@ public final class Hours {
   }
 
   /** A ledger that is founded anew hears all past usage at once. Its report has no time. */
-  void startAnew(Batch batch) {
+  public void startAnew(Batch batch) {
     isDated = false;
     batch.put(Space.STATE, wholeFromKey(), Longs.toByteArray(UNDATED));
   }
 
   /** Call it for each report that has a time, before its changes. */
-  void open(long timeMillis, Batch batch) {
+  public void open(long timeMillis, Batch batch) {
     if (isDated) {
       return;
     }
@@ -86,7 +86,8 @@ public final class Hours {
   /**
    * Files the change from {@code before} to the balance's usage, once for an account in a batch.
    */
-  void file(long account, long timeMillis, Usage before, Balance.Builder balance, Batch batch) {
+  public void file(
+      long account, long timeMillis, Usage before, Balance.Builder balance, Batch batch) {
     OfAccount hour = new OfAccount(account, of(timeMillis));
     Usage sofar = changes.get(hour);
     if (sofar == null && balance.getHoursKept() < KEPT_HOURS) {
@@ -103,7 +104,7 @@ public final class Hours {
    * The sum of at most a month's hours, both ends included, but for those that are not {@link
    * #isWhole}. For the loop.
    */
-  Usage changeIn(long account, int firstHour, int lastHour) {
+  public Usage changeIn(long account, int firstHour, int lastHour) {
     Usage sum = Usages.NONE;
     for (int hour = firstHour; hour <= lastHour; hour++) {
       Usage change = changes.get(new OfAccount(account, hour));
@@ -113,22 +114,22 @@ public final class Hours {
   }
 
   /** False if the hour may also hold usage of earlier times, which had no date. */
-  boolean isWhole(int hour) {
+  public boolean isWhole(int hour) {
     return hour >= wholeFrom(hour * HOUR_MILLIS);
   }
 
   /** A time by which the record had begun, if it is not whole from the start. Otherwise 0. */
-  long begunByMillis(long nowMillis) {
+  public long begunByMillis(long nowMillis) {
     return Math.max(0, wholeFrom(nowMillis) - 1) * HOUR_MILLIS;
   }
 
-  void forget(long account, Batch batch) {
+  public void forget(long account, Batch batch) {
     changes.deleteAll(
         Shard.key(shard, HOUR).int64(account).bytes(), it -> it.account == account, batch);
   }
 
   /** See {@link CachedRecords#store}. */
-  boolean store(int limit, Batch batch) {
+  public boolean store(int limit, Batch batch) {
     return changes.store(limit, batch);
   }
 
@@ -142,7 +143,7 @@ public final class Hours {
   }
 
   /** Throws {@code BAD_REQUEST} if the record does not reach back to the period. */
-  void checkReach(PeriodQuery period, long keptFromHour, long nowMillis) {
+  public void checkReach(PeriodQuery period, long keptFromHour, long nowMillis) {
     long first = Math.max(wholeFrom(nowMillis), keptFromHour);
     if ((period.hasFromHour() ? period.getFromHour() : period.getToHour()) < first) {
       throw Code.BAD_REQUEST.because(
@@ -151,7 +152,7 @@ public final class Hours {
   }
 
   /** The period's counts, and the sizes at its end. For any thread. */
-  Usage sum(View snapshot, PeriodQuery period, Usage total) {
+  public Usage sum(View snapshot, PeriodQuery period, Usage total) {
     return sum(hour -> scanFrom(snapshot, period.getAccount(), hour), period, total);
   }
 

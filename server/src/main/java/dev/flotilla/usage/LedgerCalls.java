@@ -48,14 +48,14 @@ public final class LedgerCalls {
       new Method<>(691, "ledger.keep_audit", Lane.BULK, AuditBlock.parser(), Empty.parser());
 
   /** Answered once these totals, or later ones, are committed. It can be repeated. */
-  static final Method<Report, Empty> REPORT =
+  public static final Method<Report, Empty> REPORT =
       new Method<>(601, "ledger.report", Lane.REQUEST, Report.parser(), Empty.parser());
 
   /** A deposed leader may answer too, with an older version. */
-  static final Method<QuotaQuery, QuotaUpdate> QUOTAS =
+  public static final Method<QuotaQuery, QuotaUpdate> QUOTAS =
       new Method<>(602, "ledger.quotas", Lane.REQUEST, QuotaQuery.parser(), QuotaUpdate.parser());
 
-  static final Method<Demands, DemandSums> DEMANDS =
+  public static final Method<Demands, DemandSums> DEMANDS =
       new Method<>(640, "ledger.demands", Lane.REQUEST, Demands.parser(), DemandSums.parser());
 
   private LedgerCalls() {}

@@ -15,7 +15,7 @@ public final class Months {
         ChronoUnit.MONTHS.between(LocalDate.EPOCH, LocalDate.ofEpochDay(hour / HOURS_A_DAY));
   }
 
-  static int firstHour(int month) {
+  public static int firstHour(int month) {
     return (int) LocalDate.EPOCH.plusMonths(month).toEpochDay() * HOURS_A_DAY;
   }
 

@@ -15,9 +15,9 @@ import java.util.Set;
  * that has one, with its latest changes. The version comes from that shard's log, so every copy
  * gives the same set for the same version.
  */
-final class QuotaSet {
+public final class QuotaSet {
   /** A node that has missed more changes than this is sent the whole set. */
-  static final int RECENT_CHANGES = 4_096;
+  public static final int RECENT_CHANGES = 4_096;
 
   private record Change(long version, long account, boolean ofStanding) {}
 
@@ -31,23 +31,23 @@ final class QuotaSet {
 
   private long recentSince;
 
-  QuotaSet(int ledgerShard) {
+  public QuotaSet(int ledgerShard) {
     this.ledgerShard = ledgerShard;
   }
 
-  long version() {
+  public long version() {
     return version;
   }
 
-  boolean contains(long account) {
+  public boolean contains(long account) {
     return accounts.contains(account);
   }
 
-  Standing standing(long account) {
+  public Standing standing(long account) {
     return standings.getOrDefault(account, Standing.getDefaultInstance());
   }
 
-  void reset(long newVersion, Collection<Long> over, Map<Long, Standing> all) {
+  public void reset(long newVersion, Collection<Long> over, Map<Long, Standing> all) {
     standings.clear();
     standings.putAll(all);
     version = newVersion;
@@ -57,7 +57,7 @@ final class QuotaSet {
     accounts.addAll(over);
   }
 
-  void change(long newVersion, long account, boolean over) {
+  public void change(long newVersion, long account, boolean over) {
     if (over) {
       accounts.add(account);
     } else {
@@ -66,7 +66,7 @@ final class QuotaSet {
     note(new Change(newVersion, account, /* ofStanding= */ false));
   }
 
-  void change(long newVersion, long account, Standing standing) {
+  public void change(long newVersion, long account, Standing standing) {
     if (standing.equals(Standing.getDefaultInstance())) {
       standings.remove(account);
     } else {
@@ -103,7 +103,7 @@ final class QuotaSet {
     }
   }
 
-  QuotaUpdate since(long known) {
+  public QuotaUpdate since(long known) {
     QuotaUpdate.Builder update =
         QuotaUpdate.newBuilder().setLedgerShard(ledgerShard).setVersion(version);
     if (known == 0 || known < recentSince) {

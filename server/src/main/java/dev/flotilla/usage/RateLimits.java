@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * allows its own part of the limit. No query waits for that.
  */
 public final class RateLimits {
-  static final Duration PERIOD = Duration.ofMillis(500);
+  public static final Duration PERIOD = Duration.ofMillis(500);
 
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int DEMANDS_IN_CALL = 1_000;

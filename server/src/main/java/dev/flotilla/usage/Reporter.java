@@ -29,7 +29,7 @@ public final class Reporter implements Meter {
   static final Duration PAUSE = Duration.ofMillis(200);
 
   /** Under 100 KB, and a few milliseconds of the ledger's loop. */
-  static final int MAX_TOTALS_IN_REPORT = 1_000;
+  public static final int MAX_TOTALS_IN_REPORT = 1_000;
 
   /** A total, and when the oldest change in it that the ledger may lack was recorded. */
   private record Unsent(Total total, long sinceNanos) {

@@ -1,6 +1,6 @@
 package dev.flotilla.usage;
 
-import static dev.flotilla.usage.LedgerRig.total;
+import static dev.flotilla.usage.ledger.LedgerRig.total;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +12,7 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
+import dev.flotilla.usage.ledger.LedgerRig;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.shard.Usage;

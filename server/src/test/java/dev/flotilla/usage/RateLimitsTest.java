@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.ledger.LedgerRig;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

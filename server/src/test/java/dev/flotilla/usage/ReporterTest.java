@@ -1,11 +1,12 @@
 package dev.flotilla.usage;
 
-import static dev.flotilla.usage.LedgerRig.total;
+import static dev.flotilla.usage.ledger.LedgerRig.total;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sim.World;
+import dev.flotilla.usage.ledger.LedgerRig;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.usage.Report;
 import java.util.ArrayList;

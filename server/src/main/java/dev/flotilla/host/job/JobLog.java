@@ -3,7 +3,7 @@ package dev.flotilla.host.job;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.job.StoredJobs;
-import dev.flotilla.usage.LedgerShard;
+import dev.flotilla.usage.ledger.LedgerShard;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.usage.Report;

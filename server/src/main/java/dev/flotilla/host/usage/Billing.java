@@ -26,7 +26,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.ScanTurns;
 import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Hours;
-import dev.flotilla.usage.LedgerShard;
+import dev.flotilla.usage.ledger.LedgerShard;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.LastReads;

@@ -231,7 +231,7 @@ enum PlantedBug {
       "spread.leaders(it) + 1 < spread.leaders(leader)",
       "spread.leaders(it) < spread.leaders(leader)"),
   DOUBLED_REPORT(
-      "usage/LedgerShard",
+      "usage/ledger/LedgerShard",
       "Source.isLater(total, counted(total))",
       "true",
       "Source.isLater(total, counted)",
@@ -239,7 +239,7 @@ enum PlantedBug {
       "counted.getUsage(),",
       "total.equals(counted) ? Usage.getDefaultInstance() : counted.getUsage(),"),
   LATE_REPORT_WINS(
-      "usage/LedgerShard",
+      "usage/ledger/LedgerShard",
       "Source.isLater(total, counted(total))",
       "true",
       "Source.isLater(total, counted)",

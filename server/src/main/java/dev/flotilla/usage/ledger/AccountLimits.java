@@ -1,5 +1,9 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
+import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.MonthlyQuotas;
+import dev.flotilla.usage.Months;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.UsageLimits;

@@ -1,8 +1,11 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.Months;
+import dev.flotilla.usage.UsageRanking;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Breakdown;
 import dev.flotilla.wire.usage.BreakdownQuery;

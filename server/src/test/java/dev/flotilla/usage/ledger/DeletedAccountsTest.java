@@ -1,6 +1,6 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
-import static dev.flotilla.usage.LedgerRig.total;
+import static dev.flotilla.usage.ledger.LedgerRig.total;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 

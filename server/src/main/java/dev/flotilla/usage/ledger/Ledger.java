@@ -1,8 +1,9 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.transport.Network;
+import dev.flotilla.usage.LedgerCalls;
 import java.util.function.IntFunction;
 
 /** Connects a host's ledger shards to the network. */

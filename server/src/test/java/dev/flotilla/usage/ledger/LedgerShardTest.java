@@ -1,9 +1,10 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
-import static dev.flotilla.usage.LedgerRig.total;
+import static dev.flotilla.usage.ledger.LedgerRig.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.storage.Batch;
+import dev.flotilla.usage.QuotaSet;
 import dev.flotilla.wire.usage.CountedQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
 import java.util.ArrayList;

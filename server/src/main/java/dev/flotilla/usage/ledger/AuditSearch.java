@@ -1,4 +1,4 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNullElse;

@@ -1,4 +1,4 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -23,6 +23,13 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.CachedRecords;
+import dev.flotilla.usage.FullestAccounts;
+import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.Months;
+import dev.flotilla.usage.Reporter;
+import dev.flotilla.usage.Source;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.audit.AuditBlock;
 import dev.flotilla.wire.audit.AuditPage;
 import dev.flotilla.wire.audit.AuditQuery;

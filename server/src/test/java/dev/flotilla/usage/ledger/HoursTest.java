@@ -1,11 +1,12 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
-import static dev.flotilla.usage.LedgerRig.total;
+import static dev.flotilla.usage.ledger.LedgerRig.total;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.known.ExpectedToFail;
+import dev.flotilla.usage.Hours;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.shard.Command;

@@ -1,4 +1,4 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -18,6 +18,7 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.View;
+import dev.flotilla.usage.Relay;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
@@ -35,10 +36,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 
 /** A ledger shard of one member on the node "ledger", a node "host", and two relays in its site. */
-final class LedgerRig implements Replica, ShardClient.Directory {
-  static final int SHARD = 1;
+public final class LedgerRig implements Replica, ShardClient.Directory {
+  public static final int SHARD = 1;
 
-  final World world =
+  public final World world =
       new World(
           1,
           new Topology(
@@ -48,11 +49,11 @@ final class LedgerRig implements Replica, ShardClient.Directory {
                   new Node("relay-1", "site-1", "region", Set.of(Role.ROUTING)),
                   new Node("relay-2", "site-1", "region", Set.of(Role.ROUTING)),
                   new Node("ledger", "site-2", "region", Set.of(Role.HOST)))));
-  final NodeContext host = world.context("host");
+  public final NodeContext host = world.context("host");
   LedgerShard ledger;
   long index;
   long era;
-  Duration replication = Duration.ZERO;
+  public Duration replication = Duration.ZERO;
   Duration hostsDoubt = Duration.ZERO;
   List<String> members = List.of("ledger");
 
@@ -61,7 +62,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
 
   private final Map<Long, ByteString> log = new LinkedHashMap<>();
 
-  LedgerRig() {
+  public LedgerRig() {
     for (String relay : List.of("relay-1", "relay-2")) {
       world.machine(relay).boot(it -> new Relay(it, new ShardClient(it, this), _ -> null).start());
     }
@@ -74,7 +75,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
         });
   }
 
-  static Total total(int shard, long account, long version, long writes, long storageBytes) {
+  public static Total total(int shard, long account, long version, long writes, long storageBytes) {
     return Total.newBuilder()
         .setLedgerShard(SHARD)
         .setShard(shard)
@@ -88,12 +89,12 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     return ledger.report(Report.newBuilder().addAllTotals(List.of(totals)).build());
   }
 
-  void report(Total... totals) {
+  public void report(Total... totals) {
     world.await(startReport(totals));
   }
 
   /** Null lifts the limit. */
-  void setLimit(long account, Long bytes) {
+  public void setLimit(long account, Long bytes) {
     Account.Builder changed = Account.newBuilder().setId(account);
     if (bytes != null) {
       changed.setStorageLimitBytes(bytes);
@@ -101,13 +102,13 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     change(changed);
   }
 
-  void change(Account.Builder changed) {
+  public void change(Account.Builder changed) {
     Entry.Builder entry = Entry.newBuilder().setShard(SHARD).setAccount(changed);
     entry.setPreviousInShard(ledger.cursor()).setSequence(ledger.cursor() + 1);
     world.await(ledger.follow(List.of(entry.build()), 0));
   }
 
-  void checkpoint() {
+  public void checkpoint() {
     Store store = world.context("ledger").store();
     Batch batch = new Batch();
     ledger.checkpoint(batch);
@@ -120,7 +121,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
   /**
    * As on a real node, the state goes back to the last checkpoint, and the log is applied again.
    */
-  void crashAndRestart() {
+  public void crashAndRestart() {
     world.machine("ledger").restart();
   }
 
@@ -170,7 +171,7 @@ final class LedgerRig implements Replica, ShardClient.Directory {
     return tags.toString();
   }
 
-  Usage usage(long account) {
+  public Usage usage(long account) {
     return world.await(ledger.usage(account));
   }
 

@@ -1,9 +1,11 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import dev.flotilla.usage.Hours;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.Holdings;

@@ -1,4 +1,4 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;

@@ -1,4 +1,4 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 

@@ -1,9 +1,10 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.usage.RateLimits;
 import dev.flotilla.wire.usage.DemandSums;
 import dev.flotilla.wire.usage.Demands;
 import java.util.HashMap;

@@ -1,9 +1,10 @@
-package dev.flotilla.usage;
+package dev.flotilla.usage.ledger;
 
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Correction;
 import dev.flotilla.wire.usage.Holdings;
