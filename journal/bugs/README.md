@@ -550,7 +550,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [An import refuses `ALTER COLUMN` and `vector_top_k`](import-refuses-own-sql.md) | P17, V2 | fixed | `OtherExportersTest.aScriptMayAlterAColumn`, `aScriptMaySearchItsOwnVectorIndex` | none |
 | [An import replaces stored values that the app's own function computed](import-rewrites-app-hashes.md) | D4 | fixed | `ImportedStoredValuesTest.whatTheAppsOwnFunctionStoredIsNeverReplaced` | such a file is refused |
 | [The audit list left out the newer fields of a call](jobs-audit-omits-limits.md) | an entry gives the names and limits in the body | fixed | `e2e/src/watch/audit.ts`, "shows rate limits" | none |
-| [A cancelled job changed databases after its counts were final](jobs-cancelled-job-goes-on.md) | the counts are final once `under_way` is 0, and a database that is `failed` is unchanged | fixed | `LateLotsTest` | one more call and one round of the ledger shard for each lot; level 5 |
+| [A cancelled job changed databases after its counts were final](jobs-cancelled-job-goes-on.md) | the counts are final once `under_way` is 0, and a database that is `failed` is unchanged | fixed | `LateChunksTest` | one more call and one round of the ledger shard for each lot; level 5 |
 | [A dry run passed over the quota of writes, and a refused write ended its stream](jobs-dry-run-ignores-quota.md) | a dry run meets the checks of a commit; a request that gets 429 has changed nothing | fixed | `JobsTest.aDryRunFailsWhereTheQuotaOfWritesIsUsedUp`, `DatabaseQuotasTest` | on a stream with temporary tables or settings, a pipeline of several requests gets 200, and its write fails with `QUOTA_EXCEEDED` |
 | [An upload inherited the mark of a job](jobs-import-keeps-mark.md) | an imported file or dump has had no job | fixed | `e2e/src/jobs.test.ts`, "runs on an upload" | none |
 | [A query job ran on a database several times, and billed each run](jobs-query-billed-many-times.md) | a job counts like any other client | fixed | `JobsTest.aQueryWithLargeRowsIsBilledOnceOnEachDatabase` | a query has fewer databases under way; level 5 |

@@ -2,7 +2,7 @@
 
 - **Promise:** the counts are final once `under_way` is 0, and a database that is `failed` is unchanged
 - **State:** fixed
-- **Test:** `LateLotsTest`
+- **Test:** `LateChunksTest`
 - **Cost:** one more call and one round of the ledger shard for each lot; level 5
 
 **Found by** the tester of jobs, who paused a host, cancelled a `DROP TABLE`, and resumed the host. Fourteen more databases lost their table.

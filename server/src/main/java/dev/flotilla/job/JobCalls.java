@@ -4,12 +4,12 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.job.ChunkRef;
 import dev.flotilla.wire.job.JobList;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.KeptQuery;
-import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.MarksQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceBill;
@@ -61,11 +61,11 @@ public final class JobCalls {
       new Method<>(809, "job.marks", Lane.BULK, MarksQuery.parser(), JobTargets.parser());
 
   /**
-   * From a data shard that is about to run a lot. It fails unless the job's driver still leads, and
-   * still waits for that lot's answer.
+   * From a data shard that is about to run a chunk. It fails unless the job's driver still leads,
+   * and still waits for that chunk's answer.
    */
-  public static final Method<LotRef, Empty> CONFIRM_LOT =
-      new Method<>(1800, "job.confirm_lot", Lane.REQUEST, LotRef.parser(), Empty.parser());
+  public static final Method<ChunkRef, Empty> CONFIRM_CHUNK =
+      new Method<>(1800, "job.confirm_chunk", Lane.REQUEST, ChunkRef.parser(), Empty.parser());
 
   /** To a data shard, since only those count usage. It must not be repeated. */
   public static final Method<ReduceBill, Empty> BILL =

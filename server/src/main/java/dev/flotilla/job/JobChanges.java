@@ -150,12 +150,16 @@ public record JobChanges(StoredJobs jobs) {
   }
 
   private static void settle(
-      JobRecord.Builder job, TargetStates states, JobTarget outcome, JobTargets lot, Batch batch) {
+      JobRecord.Builder job,
+      TargetStates states,
+      JobTarget outcome,
+      JobTargets chunk,
+      Batch batch) {
     if (states.current(outcome).getState() != TargetState.STARTED) {
       return;
     }
     switch (outcome.getState()) {
-      case DONE -> countDone(job, lot.getShard(), 1, lot.getEra(), lot.getLosses());
+      case DONE -> countDone(job, chunk.getShard(), 1, chunk.getEra(), chunk.getLosses());
       case FAILED -> job.setFailed(job.getFailed() + 1);
       case SKIPPED -> job.setSkipped(job.getSkipped() + 1);
       case WAITING -> {}

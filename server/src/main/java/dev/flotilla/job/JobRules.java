@@ -28,7 +28,7 @@ public final class JobRules {
   public static final long MAX_ROW_BYTES = 32 << 20;
   static final long KEPT_ROW_BYTES = 256 << 20;
 
-  private static final long MAKINGS_OF_NUMBER = 1 << 24;
+  private static final long INCARNATIONS_OF_NUMBER = 1 << 24;
 
   private JobRules() {}
 
@@ -41,9 +41,10 @@ public final class JobRules {
    * Tells apart the jobs that have had one id, since a keyed migration whose record is gone is made
    * again under it. A later job's is higher, unless the ledger has lost the earlier one.
    */
-  public static long makingOf(JobRecord job) {
+  public static long incarnationOf(JobRecord job) {
     // A ledger that has lost entries gives numbers out again, so the time has a part in it.
-    return job.getNumber() * MAKINGS_OF_NUMBER + job.getCreatedAtMillis() % MAKINGS_OF_NUMBER;
+    return job.getNumber() * INCARNATIONS_OF_NUMBER
+        + job.getCreatedAtMillis() % INCARNATIONS_OF_NUMBER;
   }
 
   /** Whether the job has work for a driver. A cancelled one may still have to learn outcomes. */

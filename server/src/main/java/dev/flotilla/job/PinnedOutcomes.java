@@ -10,7 +10,7 @@ import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.PinnedLot;
+import dev.flotilla.wire.job.PinnedChunk;
 import java.util.List;
 
 /**
@@ -20,7 +20,7 @@ import java.util.List;
  *
  * <pre>
  * r account id            the JobRef of a job that has outcomes here
- * o account id lot name   JobTarget
+ * o account id chunk name   JobTarget
  * </pre>
  */
 public record PinnedOutcomes(View store, int shard) {
@@ -33,19 +33,19 @@ public record PinnedOutcomes(View store, int shard) {
   }
 
   /** What the ledger keeps in place of an outcome that is stored here. */
-  public JobTarget stub(JobTarget outcome, long lot) {
+  public JobTarget stub(JobTarget outcome, long chunk) {
     JobTarget.Builder stub = outcome.toBuilder().clearRows();
-    stub.getKeptBuilder().setShard(shard).setLot(lot).setRowBytes(outcome.getRows().size());
+    stub.getKeptBuilder().setShard(shard).setChunk(chunk).setRowBytes(outcome.getRows().size());
     if (outcome.hasError()) {
       stub.getErrorBuilder().setMessage("the shard that kept this error's text has lost it");
     }
     return stub.build();
   }
 
-  public void keep(PinnedLot lot, Batch batch) {
-    batch.put(STATE, key(REF, lot.getRef()).bytes(), lot.getRef().toByteArray());
-    for (JobTarget outcome : lot.getOutcomesList()) {
-      batch.put(STATE, key(lot.getRef(), lot.getLot(), outcome), outcome.toByteArray());
+  public void keep(PinnedChunk chunk, Batch batch) {
+    batch.put(STATE, key(REF, chunk.getRef()).bytes(), chunk.getRef().toByteArray());
+    for (JobTarget outcome : chunk.getOutcomesList()) {
+      batch.put(STATE, key(chunk.getRef(), chunk.getChunk(), outcome), outcome.toByteArray());
     }
   }
 
@@ -58,7 +58,7 @@ public record PinnedOutcomes(View store, int shard) {
   /** The outcome that a stub stands for. */
   public JobTarget find(JobRef job, JobTarget stub) {
     JobTarget outcome =
-        Records.get(store, STATE, key(job, stub.getKept().getLot(), stub), JobTarget.parser());
+        Records.get(store, STATE, key(job, stub.getKept().getChunk(), stub), JobTarget.parser());
     if (outcome == null && stub.getKept().getRowBytes() > 0) {
       throw Code.CONFLICT.because(
           "shard %s has lost the job's rows of %s; make the job again"
@@ -72,8 +72,8 @@ public record PinnedOutcomes(View store, int shard) {
     return keys.all(keys.prefix(REF), JobRef.parser());
   }
 
-  private byte[] key(JobRef job, long lot, JobTarget target) {
-    return key(OUTCOME, job).int64(lot).text(target.getName()).bytes();
+  private byte[] key(JobRef job, long chunk, JobTarget target) {
+    return key(OUTCOME, job).int64(chunk).text(target.getName()).bytes();
   }
 
   private Key key(char kind, JobRef job) {

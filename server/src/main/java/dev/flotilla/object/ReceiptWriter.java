@@ -28,7 +28,7 @@ final class ReceiptWriter {
       CommitEntry commit, Request request, List<WriteKey> keys, boolean withAnswer) {
     if (request.job != null) {
       return commit.isTenants()
-          ? commit.asMigration(request.job.job(), request.job.making()).command()
+          ? commit.asMigration(request.job.job(), request.job.incarnation()).command()
           : commit.command();
     }
     boolean isStored =

@@ -29,7 +29,7 @@ import java.util.stream.IntStream;
  * 64  u32  where the receipt starts
  * 68  for each page: u32 number, u16 length and FIRST, its record (PageCodec)
  *     the receipt, if any, which is the caller's; or in a restore or a migration, an i64 for each job
- *     in a migration from level 5 on, an i64 for the job's making
+ *     in a migration from level 5 on, an i64 for the job's incarnation
  * </pre>
  */
 public final class CommitEntry {
@@ -100,9 +100,9 @@ public final class CommitEntry {
     return withJobs(RESTORE, jobs);
   }
 
-  /** This last part, as that of a job's commit. Below level 5, {@code making} must be 0. */
-  public CommitEntry asMigration(long job, long making) {
-    return withJobs(MIGRATION, making == 0 ? List.of(job) : List.of(job, making));
+  /** This last part, as that of a job's commit. Below level 5, {@code incarnation} must be 0. */
+  public CommitEntry asMigration(long job, long incarnation) {
+    return withJobs(MIGRATION, incarnation == 0 ? List.of(job) : List.of(job, incarnation));
   }
 
   private CommitEntry withJobs(int flag, List<Long> jobs) {
@@ -125,8 +125,8 @@ public final class CommitEntry {
     return isMigration() ? trailer().subList(0, 1) : trailer();
   }
 
-  /** Which making of its job a migration is of, or 0. */
-  public long making() {
+  /** Which incarnation of its job a migration is of, or 0. */
+  public long incarnation() {
     return trailer().stream().skip(1).findFirst().orElse(0L);
   }
 

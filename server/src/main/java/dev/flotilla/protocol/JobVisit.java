@@ -6,14 +6,15 @@ import org.jspecify.annotations.Nullable;
  * What sets a job's pipeline apart from a client's. It never runs on the loop, and its answer comes
  * without proof that this node still leads, which the job gets once for many databases.
  *
- * @param making tells apart the jobs that have had this id; 0 if the shard's level cannot store it
+ * @param incarnation tells apart the jobs that have had this id; 0 if the shard's level cannot
+ *     store it
  * @param keepsOutOfCache no client is using the database, so its pages are not worth keeping
  * @param afterTurn runs on the loop whenever the pipeline has left its worker
  * @param checkTerm throws once the leader's term in which it was sent is over
  */
 public record JobVisit(
     long job,
-    long making,
+    long incarnation,
     Commit commit,
     boolean isOperators,
     boolean keepsOutOfCache,

@@ -92,7 +92,8 @@ public final class Deduplicator implements LeaderFeature {
       return;
     }
     visit.checkTerm().run();
-    if (JobMarks.has(leader.state().records.require(call.route), visit.job(), visit.making())) {
+    if (JobMarks.has(
+        leader.state().records.require(call.route), visit.job(), visit.incarnation())) {
       throw Code.CONFLICT.because("the database has had this job");
     }
   }

@@ -24,13 +24,13 @@ import dev.flotilla.transport.Network;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.usage.ledger.LedgerShard;
 import dev.flotilla.wire.hrana.StmtResult;
+import dev.flotilla.wire.job.ChunkRef;
 import dev.flotilla.wire.job.JobCommand;
 import dev.flotilla.wire.job.JobList;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.job.ReduceQuery;
@@ -100,7 +100,7 @@ public final class JobDesk {
         JobCalls.OPERATORS_RETRY,
         (_, ref) -> retry(ref, /* byOperator= */ true).thenApply(rechecks::shown));
     network.serve(JobCalls.REDUCE, (_, query) -> reduce(query));
-    network.serve(JobCalls.CONFIRM_LOT, (_, lot) -> confirm(lot));
+    network.serve(JobCalls.CONFIRM_CHUNK, (_, chunk) -> confirm(chunk));
   }
 
   /** Takes up a ledger shard's jobs that have no driver. Call it about once a second. */
@@ -129,12 +129,12 @@ public final class JobDesk {
     return driver;
   }
 
-  private CompletableFuture<Empty> confirm(LotRef lot) {
-    return read(lot.getJob(), _ -> lot)
+  private CompletableFuture<Empty> confirm(ChunkRef chunk) {
+    return read(chunk.getJob(), _ -> chunk)
         .thenApply(_ -> {
-          JobDriver driver = drivers.get(lot.getJob());
-          if (driver == null || !driver.awaits(lot.getLot())) {
-            throw Code.UNAVAILABLE.because("the job's driver has given this lot up");
+          JobDriver driver = drivers.get(chunk.getJob());
+          if (driver == null || !driver.awaits(chunk.getChunk())) {
+            throw Code.UNAVAILABLE.because("the job's driver has given this chunk up");
           }
           return Empty.getDefaultInstance();
         });

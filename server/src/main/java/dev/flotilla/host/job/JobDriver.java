@@ -31,21 +31,21 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Takes one round of a job to its end, from its ledger shard's leader. Each data shard gets one lot
- * of targets at a time, so a slow or absent shard holds up no other.
+ * Takes one round of a job to its end, from its ledger shard's leader. Each data shard gets one
+ * chunk of targets at a time, so a slow or absent shard holds up no other.
  *
  * <p>A target is logged as started before it is sent, and stays so until its shard has said what
  * became of it. A driver can therefore be lost at any point: its successor asks for the started
- * targets again, and a database that has had the job says so. A lot that its sender has given up
+ * targets again, and a database that has had the job says so. A chunk that its sender has given up
  * runs nothing; see {@link JobRunner}.
  */
 final class JobDriver {
-  // A lot has twice the targets that its shard reached of the last one, within these bounds.
-  private static final int SMALLEST_LOT = 16;
-  private static final int LARGEST_LOT = 256;
+  // A chunk has twice the targets that its shard reached of the last one, within these bounds.
+  private static final int SMALLEST_CHUNK = 16;
+  private static final int LARGEST_CHUNK = 256;
 
-  /** All the rows of a lot come back in one answer, which this keeps to 8 MiB. */
-  private static final int LARGEST_LOT_OF_ROWS = 32;
+  /** All the rows of a chunk come back in one answer, which this keeps to 8 MiB. */
+  private static final int LARGEST_CHUNK_OF_ROWS = 32;
 
   /** Before a target or a shard that could not be reached is tried again. */
   private static final Duration PAUSE = Duration.ofMillis(200);
@@ -53,19 +53,19 @@ final class JobDriver {
   /** Between two pages of targets, so that reading them leaves the core to queries. */
   private static final Duration READING_REST = Duration.ofMillis(10);
 
-  /** Added to a request's running time, for a lot's waits and its commits. */
+  /** Added to a request's running time, for a chunk's waits and its commits. */
   private static final Duration SLACK = Duration.ofSeconds(10);
 
   private static final class Lane {
     final Deque<JobTarget> started = new ArrayDeque<>();
     final Deque<JobTarget> waiting = new ArrayDeque<>();
-    int lotSize = SMALLEST_LOT;
+    int chunkSize = SMALLEST_CHUNK;
     boolean isBusy;
     boolean isStalled;
 
-    /** Whether it is getting on, and has the targets of its next lot. */
+    /** Whether it is getting on, and has the targets of its next chunk. */
     boolean isStocked() {
-      return isBusy && !isStalled && waiting.size() >= LARGEST_LOT;
+      return isBusy && !isStalled && waiting.size() >= LARGEST_CHUNK;
     }
   }
 
@@ -75,21 +75,21 @@ final class JobDriver {
   private final JobLog log;
   private final JobRecord first;
 
-  /** What all of its lots have in common. */
+  /** What all of its chunks have in common. */
   private final RunJob template;
 
   private final TargetReader reader;
 
-  /** By data shard. One that has just had a lot comes last. */
+  /** By data shard. One that has just had a chunk comes last. */
   private final SequencedMap<Integer, Lane> lanes = new LinkedHashMap<>();
 
-  /** The lots whose calls have not ended. */
+  /** The chunks whose calls have not ended. */
   private final Set<Long> awaited = new HashSet<>();
 
   /** The targets whose start is on its way to the log. */
   private int starting;
 
-  /** The targets that are out and not yet logged, but for the first of each lot. */
+  /** The targets that are out and not yet logged, but for the first of each chunk. */
   private int furtherTargets;
 
   private boolean mayRead;
@@ -111,7 +111,7 @@ final class JobDriver {
         RunJob.newBuilder()
             .setRef(job.getRef())
             .setTerms(job.getTerms())
-            .setMaking(JobRules.makingOf(job))
+            .setIncarnation(JobRules.incarnationOf(job))
             .setByOperator(job.getByOperator())
             .setScript(log.jobs().script(job.getRef()));
     if (JobRules.isMigration(job.getTerms())
@@ -151,8 +151,8 @@ final class JobDriver {
     return job().isPresent();
   }
 
-  boolean awaits(long lot) {
-    return isAlive() && awaited.contains(lot);
+  boolean awaits(long chunk) {
+    return isAlive() && awaited.contains(chunk);
   }
 
   private Optional<JobRecord> job() {
@@ -160,7 +160,7 @@ final class JobDriver {
         ? Optional.empty()
         : log.jobs()
             .find(first.getRef())
-            .filter(it -> JobRules.makingOf(it) == template.getMaking())
+            .filter(it -> JobRules.incarnationOf(it) == template.getIncarnation())
             .filter(it -> it.getRound() == first.getRound());
   }
 
@@ -179,21 +179,21 @@ final class JobDriver {
       if (lane.isBusy) {
         continue;
       }
-      int size = lotSize(job, lane);
-      List<JobTarget> lot = take(lane.started, size);
+      int size = chunkSize(job, lane);
+      List<JobTarget> chunk = take(lane.started, size);
       List<JobTarget> fresh =
-          take(lane.waiting, Math.min(size - lot.size(), JobRules.room(job) - starting));
-      lot.addAll(fresh);
-      if (!lot.isEmpty()) {
+          take(lane.waiting, Math.min(size - chunk.size(), JobRules.room(job) - starting));
+      chunk.addAll(fresh);
+      if (!chunk.isEmpty()) {
         lane.isBusy = true;
         lanes.putLast(shard, lane);
         starting += fresh.size();
-        furtherTargets += lot.size() - 1;
+        furtherTargets += chunk.size() - 1;
         then(
             append(fresh, JobCommand.newBuilder()::setStart),
             _ -> {
               starting -= fresh.size();
-              send(shard, lane, lot);
+              send(shard, lane, chunk);
             });
       }
     }
@@ -207,12 +207,12 @@ final class JobDriver {
    * Rows that have been read are billed, and so are never thrown away. A query therefore goes only
    * to as many targets as could all give the most rows. Each shard may have one beyond that.
    */
-  private int lotSize(JobRecord job, Lane lane) {
+  private int chunkSize(JobRecord job, Lane lane) {
     if (!job.getTerms().getReadOnly()) {
-      return lane.lotSize;
+      return lane.chunkSize;
     }
     long room = (JobRules.MAX_ROW_BYTES - job.getRowBytes()) / JobPipeline.MAX_ROW_BYTES;
-    int most = lane.isStalled ? 1 : Math.min(lane.lotSize, LARGEST_LOT_OF_ROWS);
+    int most = lane.isStalled ? 1 : Math.min(lane.chunkSize, LARGEST_CHUNK_OF_ROWS);
     return Math.clamp(1 + (room - furtherTargets) / 2, 1, most);
   }
 
@@ -224,24 +224,24 @@ final class JobDriver {
     return taken;
   }
 
-  private void send(int shard, Lane lane, List<JobTarget> lot) {
+  private void send(int shard, Lane lane, List<JobTarget> chunk) {
     RunJob run =
         template.toBuilder()
             .setShard(shard)
             .setEra(shards.directory().era(shard))
-            .addAllTargets(lot)
+            .addAllTargets(chunk)
             .setFailuresToStop(JobRules.failuresToStop(job().orElseThrow()))
-            .setLot(context.random().nextLong())
+            .setChunk(context.random().nextLong())
             .build();
     long losses = Rechecks.losses(shards);
-    awaited.add(run.getLot());
+    awaited.add(run.getChunk());
     then(
         shards
             .call(shard, JobCalls.RUN, run, SLACK.plusMillis(context.limits().requestMillis()))
-            .whenComplete((_, _) -> awaited.remove(run.getLot()))
+            .whenComplete((_, _) -> awaited.remove(run.getChunk()))
             .thenApply(JobTargets::getTargetsList)
             .thenCompose(outcomes -> catalog.locate(first.getRef().getAccount(), outcomes))
-            .exceptionally(_ -> lot),
+            .exceptionally(_ -> chunk),
         outcomes -> settle(lane, outcomes, run, losses));
   }
 
@@ -264,7 +264,7 @@ final class JobDriver {
                                         .setLosses(losses))));
     then(logged, _ -> furtherTargets -= run.getTargetsCount() - 1);
     if (outcomes.stream().allMatch(it -> it.getState() == TargetState.DONE)) {
-      // The next lot's start then shares a sync with this one's end.
+      // The next chunk's start then shares a sync with this one's end.
       free(lane, outcomes);
       then(logged, _ -> dispatch());
     } else {
@@ -275,7 +275,7 @@ final class JobDriver {
   private void free(Lane lane, List<JobTarget> outcomes) {
     outcomes.stream().filter(it -> !StoredJobs.isSettled(it)).forEach(this::enqueue);
     long reached = outcomes.stream().filter(StoredJobs::isSettled).count();
-    lane.lotSize = Math.clamp(2 * reached, SMALLEST_LOT, LARGEST_LOT);
+    lane.chunkSize = Math.clamp(2 * reached, SMALLEST_CHUNK, LARGEST_CHUNK);
     lane.isStalled = reached == 0;
     lane.isBusy = false;
     dispatch();

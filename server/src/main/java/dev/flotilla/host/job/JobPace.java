@@ -28,7 +28,7 @@ final class JobPace {
 
   private static final long SAMPLE_MILLIS = 50;
 
-  /** So that the lots which wait behind a slow script have their turns in time. */
+  /** So that the chunks which wait behind a slow script have their turns in time. */
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final Loop loop;

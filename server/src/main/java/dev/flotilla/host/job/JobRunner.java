@@ -14,9 +14,9 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transport.Network;
+import dev.flotilla.wire.job.ChunkRef;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.job.LotRef;
 import dev.flotilla.wire.job.RunJob;
 import java.time.Duration;
 import java.util.HashSet;
@@ -24,11 +24,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs lots of a job's targets, on the shards that this host leads. Use it on the loop only.
+ * Runs chunks of a job's targets, on the shards that this host leads. Use it on the loop only.
  *
- * <p>A lot may arrive at any time, even after a later one has called its targets unchanged. So it
+ * <p>A chunk may arrive at any time, even after a later one has called its targets unchanged. So it
  * first takes its lane, and then has the ledger's leader confirm that it is still awaited. Any
- * later lot then finds the lane taken, or a later leader, after which this one can commit nothing.
+ * later chunk then finds the lane taken, or a later leader, after which this one can commit
+ * nothing.
  */
 public final class JobRunner {
   private static final Duration CONFIRM_TIMEOUT = Duration.ofSeconds(2);
@@ -42,7 +43,7 @@ public final class JobRunner {
   private final JobQueries queries;
   private final JobPace pace;
 
-  /** A lot that is sent again must not overtake the first, which might then undo its verdicts. */
+  /** A chunk that is sent again must not overtake the first, which might then undo its verdicts. */
   private final Set<Lane> busy = new HashSet<>();
 
   public JobRunner(Services services, QueryGates gates, OutcomeKeeper keeper, int cores) {
@@ -70,10 +71,10 @@ public final class JobRunner {
   private CompletableFuture<JobTargets> run(ShardLeader leader, RunJob job) {
     Lane lane = new Lane(job.getRef(), job.getShard());
     if (!busy.add(lane)) {
-      throw Code.UNAVAILABLE.because("the job's last lot is still running here");
+      throw Code.UNAVAILABLE.because("the job's last chunk is still running here");
     }
     return confirm(job)
-        .thenCompose(_ -> new Lot(context, quarantine, queries, pace, leader, job).run())
+        .thenCompose(_ -> new JobChunk(context, quarantine, queries, pace, leader, job).run())
         .whenComplete((_, _) -> busy.remove(lane))
         .thenCompose(outcomes -> keeper.keep(leader, job.getRef(), outcomes))
         // A leader that was deposed unawares may lack a mark or a write that its successor has.
@@ -88,8 +89,8 @@ public final class JobRunner {
     if (job.getFailuresToStop() == 0) {
       return completedFuture(null);
     }
-    LotRef lot = LotRef.newBuilder().setJob(job.getRef()).setLot(job.getLot()).build();
+    ChunkRef chunk = ChunkRef.newBuilder().setJob(job.getRef()).setChunk(job.getChunk()).build();
     return Futures.unavailableIfLost(
-        shards.call(job.getRef().getLedgerShard(), JobCalls.CONFIRM_LOT, lot, CONFIRM_TIMEOUT));
+        shards.call(job.getRef().getLedgerShard(), JobCalls.CONFIRM_CHUNK, chunk, CONFIRM_TIMEOUT));
   }
 }

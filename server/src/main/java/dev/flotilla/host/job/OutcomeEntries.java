@@ -9,7 +9,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Divides a lot's outcomes among log entries, so that none has more rows than one database may. */
+/**
+ * Divides a chunk's outcomes among log entries, so that none has more rows than one database may.
+ */
 final class OutcomeEntries {
   private OutcomeEntries() {}
 

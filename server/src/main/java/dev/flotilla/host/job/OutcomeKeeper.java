@@ -14,7 +14,7 @@ import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.KeptQuery;
-import dev.flotilla.wire.job.PinnedLot;
+import dev.flotilla.wire.job.PinnedChunk;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,10 +39,10 @@ public final class OutcomeKeeper {
     if (staying.isEmpty()) {
       return completedFuture(outcomes);
     }
-    // With a number of its own, a lot that runs again replaces nothing that a stub points to.
-    long lot = context.random().nextLong();
+    // With a number of its own, a chunk that runs again replaces nothing that a stub points to.
+    long chunk = context.random().nextLong();
     PinnedOutcomes kept = leader.state().pinnedOutcomes;
-    PinnedLot empty = PinnedLot.newBuilder().setRef(job).setLot(lot).build();
+    PinnedChunk empty = PinnedChunk.newBuilder().setRef(job).setChunk(chunk).build();
     return OutcomeEntries.log(
             staying,
             some ->
@@ -51,7 +51,7 @@ public final class OutcomeKeeper {
                         .setKeepOutcomes(empty.toBuilder().addAllOutcomes(some))))
         .thenApply(_ ->
             outcomes.stream()
-                .map(it -> PinnedOutcomes.mustStay(it) ? kept.stub(it, lot) : it)
+                .map(it -> PinnedOutcomes.mustStay(it) ? kept.stub(it, chunk) : it)
                 .toList());
   }
 

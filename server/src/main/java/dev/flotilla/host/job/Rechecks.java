@@ -40,14 +40,14 @@ import java.util.stream.Stream;
  * unasked, since only the owner knows the order in which several lost migrations are due.
  */
 final class Rechecks {
-  private static final int LOT = 1_000;
+  private static final int CHUNK = 1_000;
   private static final int MAX_MOVES = 8;
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   /** How long a caller waits for news of eras, and then for the checks. */
   private static final Duration PATIENCE = Duration.ofMillis(500);
 
-  private record Check(JobRef job, long making, int shard) {}
+  private record Check(JobRef job, long incarnation, int shard) {}
 
   private final NodeContext context;
   private final ShardClient shards;
@@ -66,7 +66,7 @@ final class Rechecks {
     for (JobRecord job : jobs) {
       doubted(job)
           .forEach(shard ->
-              checks.add(join(log, new Check(job.getRef(), JobRules.makingOf(job), shard))));
+              checks.add(join(log, new Check(job.getRef(), JobRules.incarnationOf(job), shard))));
     }
     return briefly(Futures.all(checks));
   }
@@ -136,12 +136,12 @@ final class Rechecks {
     return context
         .offload(() -> doneOn(log.jobs(), check))
         .thenCompose(done -> {
-          Iterator<List<JobTarget>> lots = Lists.partition(done, LOT).iterator();
+          Iterator<List<JobTarget>> chunks = Lists.partition(done, CHUNK).iterator();
           found.setCount(done.size());
           return Futures.whileTrue(
-              lots::hasNext,
+              chunks::hasNext,
               () ->
-                  lostOf(query(log.jobs(), check), lots.next(), MAX_MOVES)
+                  lostOf(query(log.jobs(), check), chunks.next(), MAX_MOVES)
                       .thenComposeAsync(
                           lost -> {
                             found.setCount(found.getCount() - lost.size());
@@ -159,7 +159,7 @@ final class Rechecks {
   /** The job may have been dropped meanwhile, and made again with other targets. */
   private static CompletableFuture<Void> append(
       JobLog log, Check check, JobCommand.Builder finding) {
-    if (JobRules.makingOf(log.jobs().require(check.job)) != check.making) {
+    if (JobRules.incarnationOf(log.jobs().require(check.job)) != check.incarnation) {
       throw Code.NOT_FOUND.because("the job that was checked is gone");
     }
     return log.append(check.job, finding);
@@ -182,7 +182,8 @@ final class Rechecks {
 
   private static MarksQuery query(StoredJobs jobs, Check check) {
     JobRef ref = check.job;
-    MarksQuery.Builder query = MarksQuery.newBuilder().setRef(ref).setMaking(check.making);
+    MarksQuery.Builder query =
+        MarksQuery.newBuilder().setRef(ref).setIncarnation(check.incarnation);
     jobs.ofAccount(ref.getAccount()).stream()
         .takeWhile(it -> it.getRef().getId() != ref.getId())
         .forEach(it -> query.addLaterJobs(it.getRef().getId()));

@@ -34,7 +34,10 @@ final class TargetLookup {
       ShardLeader leader, JobTarget target, MarksQuery query, Set<Long> later) {
     try {
       return JobMarks.hasEverHad(
-              recordOf(leader, target.getRoute()), query.getRef().getId(), query.getMaking(), later)
+              recordOf(leader, target.getRoute()),
+              query.getRef().getId(),
+              query.getIncarnation(),
+              later)
           ? target.toBuilder().setState(TargetState.DONE).build()
           : JobPipeline.failed(
               target,

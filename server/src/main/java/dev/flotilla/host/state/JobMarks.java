@@ -29,43 +29,46 @@ public final class JobMarks {
 
   public static final int LASTING_UNDO_LEVEL = 5;
 
-  private static final long UNKNOWN_MAKING = Long.MAX_VALUE;
+  private static final long UNKNOWN_INCARNATION = Long.MAX_VALUE;
 
   /** Below every job's. It is not 0, which a job's own run has below level 5. */
-  private static final long INHERITED_MAKING = 1;
+  private static final long INHERITED_INCARNATION = 1;
 
   private JobMarks() {}
 
   /**
    * Whether the job must pass the database by: its present data has had the job, or its owner has
-   * undone what this making of the job did there. A later making catches the database up.
+   * undone what this incarnation of the job did there. A later incarnation catches the database up.
    */
-  public static boolean has(ObjectRecord record, long job, long making) {
+  public static boolean has(ObjectRecord record, long job, long incarnation) {
     return record.getJobsList().stream()
         .filter(it -> it.getJob() == job)
-        .anyMatch(it -> !isUndone(it) || (making != 0 && it.getMaking() == making));
+        .anyMatch(it -> !isUndone(it) || (incarnation != 0 && it.getIncarnation() == incarnation));
   }
 
   /**
-   * Whether the data has had the job, or had until its owner undid what this making did. Its mark
-   * may have been displaced, which takes at least {@link JobRules#LIVE_MIGRATIONS} of the {@code
-   * later} jobs.
+   * Whether the data has had the job, or had until its owner undid what this incarnation did. Its
+   * mark may have been displaced, which takes at least {@link JobRules#LIVE_MIGRATIONS} of the
+   * {@code later} jobs.
    */
-  public static boolean hasEverHad(ObjectRecord record, long job, long making, Set<Long> later) {
+  public static boolean hasEverHad(
+      ObjectRecord record, long job, long incarnation, Set<Long> later) {
     List<Long> jobs = record.getJobsList().stream().map(JobMark::getJob).distinct().toList();
-    return has(record, job, making)
-        || record.getJobsList().stream().anyMatch(it -> it.getJob() == job && it.getMaking() == 0)
+    return has(record, job, incarnation)
+        || record.getJobsList().stream()
+            .anyMatch(it -> it.getJob() == job && it.getIncarnation() == 0)
         || jobs.stream().filter(later::contains).count() >= JobRules.LIVE_MIGRATIONS;
   }
 
   /**
    * Whether a job's mark may have been displaced, which takes many later jobs. Those with lower
-   * makings are not, nor are the {@code earlier} ones, and fewer than {@link
+   * incarnations are not, nor are the {@code earlier} ones, and fewer than {@link
    * JobRules#LIVE_MIGRATIONS} of all those can have run after it.
    */
-  public static boolean mayHaveForgotten(ObjectRecord record, long making, List<Long> earlier) {
+  public static boolean mayHaveForgotten(
+      ObjectRecord record, long incarnation, List<Long> earlier) {
     return record.getJobsList().stream()
-                .filter(it -> it.getMaking() > making)
+                .filter(it -> it.getIncarnation() > incarnation)
                 .map(JobMark::getJob)
                 .distinct()
                 .filter(it -> !earlier.contains(it))
@@ -74,21 +77,24 @@ public final class JobMarks {
         && record.getJobsCount() >= KEPT;
   }
 
-  /** Whether the present data has had the job, by a mark that is not of this making. */
-  public static boolean needsRenewal(ObjectRecord record, long job, long making) {
-    return making != 0
+  /** Whether the present data has had the job, by a mark that is not of this incarnation. */
+  public static boolean needsRenewal(ObjectRecord record, long job, long incarnation) {
+    return incarnation != 0
         && record.getJobsList().stream()
-            .anyMatch(it -> it.getJob() == job && !isUndone(it) && it.getMaking() != making);
+            .anyMatch(
+                it -> it.getJob() == job && !isUndone(it) && it.getIncarnation() != incarnation);
   }
 
-  /** Makes a job's mark the newest, so that it lasts for as long as this making may ask for it. */
-  static ObjectRecord renew(ObjectRecord record, long job, long making) {
+  /**
+   * Makes a job's mark the newest, so that it lasts for as long as this incarnation may ask for it.
+   */
+  static ObjectRecord renew(ObjectRecord record, long job, long incarnation) {
     int index = Iterables.indexOf(record.getJobsList(), it -> it.getJob() == job && !isUndone(it));
     return index < 0
         ? record
         : record.toBuilder()
             .removeJobs(index)
-            .addJobs(record.getJobs(index).toBuilder().setMaking(making))
+            .addJobs(record.getJobs(index).toBuilder().setIncarnation(incarnation))
             .build();
   }
 
@@ -111,12 +117,13 @@ public final class JobMarks {
 
   /** The marks of a database that is born with these jobs. */
   static List<JobMark> inherited(List<Long> jobs, int level) {
-    long making = level < LASTING_UNDO_LEVEL ? 0 : INHERITED_MAKING;
-    return jobs.stream().map(job -> mark(job, 0, making)).toList();
+    long incarnation = level < LASTING_UNDO_LEVEL ? 0 : INHERITED_INCARNATION;
+    return jobs.stream().map(job -> mark(job, 0, incarnation)).toList();
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
-  static ObjectRecord add(ObjectRecord record, Volume volume, long job, long making, int level) {
+  static ObjectRecord add(
+      ObjectRecord record, Volume volume, long job, long incarnation, int level) {
     Set<Long> tooOld = Set.of();
     if (record.getJobsCount() >= KEPT) {
       List<Long> jobs = at(record, Long.MAX_VALUE);
@@ -129,14 +136,16 @@ public final class JobMarks {
         after.addJobs(mark);
       }
     }
-    return after.addJobs(mark(job, volume.getHead().getVersion(), making)).build();
+    return after.addJobs(mark(job, volume.getHead().getVersion(), incarnation)).build();
   }
 
   /** These jobs may still ask for their marks, wherever a restore has put those in the order. */
   private static Stream<Long> latestVisitors(ObjectRecord record) {
     return record.getJobsList().stream()
-        .filter(it -> it.getMaking() > INHERITED_MAKING && it.getMaking() != UNKNOWN_MAKING)
-        .sorted(Comparator.comparingLong(JobMark::getMaking).reversed())
+        .filter(it ->
+            it.getIncarnation() > INHERITED_INCARNATION
+                && it.getIncarnation() != UNKNOWN_INCARNATION)
+        .sorted(Comparator.comparingLong(JobMark::getIncarnation).reversed())
         .map(JobMark::getJob)
         .distinct()
         .limit(JobRules.LIVE_MIGRATIONS);
@@ -159,13 +168,13 @@ public final class JobMarks {
       }
     }
     for (long job : lacking) {
-      long making =
+      long incarnation =
           record.getJobsList().reversed().stream()
               .filter(it -> it.getJob() == job)
               .findFirst()
-              .map(JobMark::getMaking)
-              .orElse(level < LASTING_UNDO_LEVEL ? 0 : UNKNOWN_MAKING);
-      after.addJobs(mark(job, head, making));
+              .map(JobMark::getIncarnation)
+              .orElse(level < LASTING_UNDO_LEVEL ? 0 : UNKNOWN_INCARNATION);
+      after.addJobs(mark(job, head, incarnation));
     }
     return after.build();
   }
@@ -196,7 +205,7 @@ public final class JobMarks {
     return mark.getUntil() != 0;
   }
 
-  private static JobMark mark(long job, long from, long making) {
-    return JobMark.newBuilder().setJob(job).setFrom(from).setMaking(making).build();
+  private static JobMark mark(long job, long from, long incarnation) {
+    return JobMark.newBuilder().setJob(job).setFrom(from).setIncarnation(incarnation).build();
   }
 }

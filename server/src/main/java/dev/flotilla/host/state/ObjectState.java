@@ -91,8 +91,8 @@ final class ObjectState extends WriteBackCache.Value {
   }
 
   /** The head is the commit of this job. */
-  void addMark(long job, long making, int level) {
-    rest = JobMarks.add(rest, requireNonNull(volume).toVolume(), job, making, level);
+  void addMark(long job, long incarnation, int level) {
+    rest = JobMarks.add(rest, requireNonNull(volume).toVolume(), job, incarnation, level);
   }
 
   boolean isFrozen() {

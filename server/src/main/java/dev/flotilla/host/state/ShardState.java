@@ -281,7 +281,7 @@ public final class ShardState {
     if (commit.isKeyed()) {
       receipts.keep(object.account, commit, batch);
     } else if (commit.isMigration()) {
-      object.addMark(commit.jobs().getFirst(), commit.making(), summary().getFormat());
+      object.addMark(commit.jobs().getFirst(), commit.incarnation(), summary().getFormat());
     } else if (commit.isRestore()) {
       records.update(
           JobMarks.replace(object.toRecord(), commit.jobs(), summary().getFormat()), batch);
@@ -351,7 +351,8 @@ public final class ShardState {
         .get(renewal.getSequence())
         .filter(record -> !ObjectRecords.isFrozen(record))
         .ifPresent(record ->
-            records.update(JobMarks.renew(record, renewal.getJob(), renewal.getMaking()), batch));
+            records.update(
+                JobMarks.renew(record, renewal.getJob(), renewal.getIncarnation()), batch));
   }
 
   /**

@@ -108,7 +108,8 @@ class JobRepeatsTest extends JobsRig {
       run("SELECT 1", PLAIN);
     }
 
-    assertThat(recheck(databases.getFirst(), again, /* making= */ 0)).isEqualTo(TargetState.DONE);
+    assertThat(recheck(databases.getFirst(), again, /* incarnation= */ 0))
+        .isEqualTo(TargetState.DONE);
     assertThat(counters()).containsOnly(1L);
   }
 
@@ -126,7 +127,7 @@ class JobRepeatsTest extends JobsRig {
       run("SELECT 1", PLAIN);
     }
 
-    assertThat(recheck(databases.getFirst(), again, JobRules.makingOf(again)))
+    assertThat(recheck(databases.getFirst(), again, JobRules.incarnationOf(again)))
         .isEqualTo(TargetState.DONE);
     assertThat(counters()).containsOnly(1L);
   }
@@ -142,7 +143,7 @@ class JobRepeatsTest extends JobsRig {
                 edge(), account, NewDatabases.branch(name(DATABASES), "", name(0))));
     world.await(restore(DATABASES, name(0), Optional.of(before)));
 
-    long lostMaking = JobRules.makingOf(first) + 1;
+    long lostMaking = JobRules.incarnationOf(first) + 1;
     assertThat(recheck(branch, first, lostMaking)).isEqualTo(TargetState.FAILED);
   }
 
@@ -153,10 +154,13 @@ class JobRepeatsTest extends JobsRig {
   }
 
   /** What the ledger asks after a shard's restore. */
-  private TargetState recheck(Database database, JobRecord job, long making) {
+  private TargetState recheck(Database database, JobRecord job, long incarnation) {
     Route route = database.getRoute();
     MarksQuery.Builder check =
-        MarksQuery.newBuilder().setRef(job.getRef()).setMaking(making).setShard(route.getShard());
+        MarksQuery.newBuilder()
+            .setRef(job.getRef())
+            .setIncarnation(incarnation)
+            .setShard(route.getShard());
     check.addTargetsBuilder().setRoute(route);
     var found =
         edge().shards().call(route.getShard(), JobCalls.MARKS, check.build(), Fleet.PATIENCE);

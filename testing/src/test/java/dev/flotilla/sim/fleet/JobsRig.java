@@ -156,9 +156,9 @@ abstract class JobsRig {
     return call(JobCalls.RESULTS, query).getTargetsList();
   }
 
-  TargetState stateAfter(RunJob.Builder lot) {
+  TargetState stateAfter(RunJob.Builder chunk) {
     return world
-        .await(edge().shards().call(lot.getShard(), JobCalls.RUN, lot.build(), Fleet.PATIENCE))
+        .await(edge().shards().call(chunk.getShard(), JobCalls.RUN, chunk.build(), Fleet.PATIENCE))
         .getTargets(0)
         .getState();
   }

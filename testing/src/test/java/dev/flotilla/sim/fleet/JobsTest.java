@@ -64,7 +64,7 @@ class JobsTest extends JobsRig {
             .getRoute();
     assertThat(moved.getShard()).isNotEqualTo(database.getRoute().getShard());
 
-    // A lot that may run nothing is answered from the database's record alone.
+    // A chunk that may run nothing is answered from the database's record alone.
     RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(moved.getShard());
     lookUp.addTargetsBuilder().setRoute(moved).setState(TargetState.STARTED);
     assertThat(stateAfter(lookUp)).isEqualTo(TargetState.DONE);
@@ -82,7 +82,7 @@ class JobsTest extends JobsRig {
     }
     Route route = databases.getFirst().getRoute();
     RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(route.getShard());
-    lookUp.setMaking(JobRules.makingOf(job));
+    lookUp.setIncarnation(JobRules.incarnationOf(job));
     lookUp.addTargetsBuilder().setRoute(route).setState(TargetState.STARTED);
 
     assertThat(stateAfter(lookUp.setIsSetBack(true))).isEqualTo(TargetState.FAILED);
@@ -98,7 +98,7 @@ class JobsTest extends JobsRig {
     JobRecord job = failOn(0);
     Route route = databases.getFirst().getRoute();
     RunJob.Builder lookUp = RunJob.newBuilder().setRef(job.getRef()).setShard(route.getShard());
-    lookUp.setMaking(JobRules.makingOf(job));
+    lookUp.setIncarnation(JobRules.incarnationOf(job));
     lookUp.addTargetsBuilder().setRoute(route).setState(TargetState.STARTED);
 
     assertThat(stateAfter(lookUp.setIsSetBack(true))).isEqualTo(TargetState.WAITING);
@@ -108,17 +108,18 @@ class JobsTest extends JobsRig {
   void aShardLeavesARouteThatItHasNeverHadToTheCatalog() {
     boot(1);
     Route real = databases.getFirst().getRoute();
-    RunJob.Builder lot = RunJob.newBuilder().setShard(real.getShard());
-    lot.setRef(run(INCREMENT, PLAIN).getRef());
+    RunJob.Builder chunk = RunJob.newBuilder().setShard(real.getShard());
+    chunk.setRef(run(INCREMENT, PLAIN).getRef());
     // A restored catalog has either not reached the route's number, or used it for something else.
-    lot.addTargetsBuilder().setRoute(real.toBuilder().setSequence(1_000_000));
-    lot.addTargetsBuilder()
+    chunk.addTargetsBuilder().setRoute(real.toBuilder().setSequence(1_000_000));
+    chunk
+        .addTargetsBuilder()
         .setRoute(real.toBuilder().setId(databases.getLast().getRoute().getId()));
-    lot.getTargetsBuilderList().forEach(it -> it.setState(TargetState.STARTED));
+    chunk.getTargetsBuilderList().forEach(it -> it.setState(TargetState.STARTED));
 
     JobTargets outcomes =
         world.await(
-            edge().shards().call(lot.getShard(), JobCalls.RUN, lot.build(), Fleet.PATIENCE));
+            edge().shards().call(chunk.getShard(), JobCalls.RUN, chunk.build(), Fleet.PATIENCE));
 
     assertThat(outcomes.getTargetsList())
         .hasSize(2)

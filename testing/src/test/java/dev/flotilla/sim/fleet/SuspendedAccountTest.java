@@ -95,11 +95,11 @@ class SuspendedAccountTest extends JobsRig {
 
   @Test
   void theOperatorCanRetryWhatTheSuspensionFailed() {
-    AtomicBoolean holdsLots = new AtomicBoolean(true);
-    world.network().dropIf(it -> holdsLots.get() && it.body() instanceof RunJob);
+    AtomicBoolean holdsChunks = new AtomicBoolean(true);
+    world.network().dropIf(it -> holdsChunks.get() && it.body() instanceof RunJob);
     JobRecord job = call(JobCalls.CREATE, keyed("tenant's"));
     setSuspended(true);
-    holdsLots.set(false);
+    holdsChunks.set(false);
     long failed = await(job).getFailed();
     assertThat(failed).isPositive();
 

@@ -11,25 +11,27 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
-/** A lot reaches its shard after the job's counts are final, as one from a paused host does. */
-class LateLotsTest extends JobsRig {
+/** A chunk reaches its shard after the job's counts are final, as one from a paused host does. */
+class LateChunksTest extends JobsRig {
   private final List<RunJob> sent = new ArrayList<>();
 
   @BeforeEach
-  void recordLots() {
+  void recordChunks() {
     boot(1);
     world
         .network()
         .observe(message -> {
-          if (message.body() instanceof RunJob lot) {
-            sent.add(lot);
+          if (message.body() instanceof RunJob chunk) {
+            sent.add(chunk);
           }
         });
   }
 
   @Test
   void aCancelledJobChangesNoMoreDatabases() {
-    world.network().dropIf(it -> it.body() instanceof RunJob lot && lot.getFailuresToStop() > 0);
+    world
+        .network()
+        .dropIf(it -> it.body() instanceof RunJob chunk && chunk.getFailuresToStop() > 0);
     JobRecord job = create(INCREMENT, PLAIN);
     world.runFor(ofSeconds(1));
     call(JobCalls.CANCEL, job.getRef());
@@ -55,8 +57,8 @@ class LateLotsTest extends JobsRig {
 
   private void deliverAgain() {
     assertThat(sent).isNotEmpty();
-    for (RunJob lot : List.copyOf(sent)) {
-      var answer = edge().shards().call(lot.getShard(), JobCalls.RUN, lot, Fleet.PATIENCE);
+    for (RunJob chunk : List.copyOf(sent)) {
+      var answer = edge().shards().call(chunk.getShard(), JobCalls.RUN, chunk, Fleet.PATIENCE);
       world.await(answer.handle((_, _) -> true));
     }
   }

@@ -29,11 +29,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Some of a job's targets on one shard, which its leader visits in order. It belongs to the loop.
  */
-final class Lot {
+final class JobChunk {
   /** No database is started later than this, so that a cancel or a stop soon takes effect. */
   private static final long STARTING_NANOS = Duration.ofMillis(250).toNanos();
 
-  /** A lot that has waited so long for a place starts none, as its answer might come too late. */
+  /** A chunk that has waited so long for a place starts none, as its answer might come too late. */
   private static final long WAITING_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Loop loop;
@@ -50,7 +50,7 @@ final class Lot {
   private long failures;
   private long rowBytes;
 
-  Lot(
+  JobChunk(
       NodeContext context,
       Quarantine quarantine,
       JobQueries queries,
@@ -127,7 +127,7 @@ final class Lot {
         RenewMark.newBuilder()
             .setSequence(target.getRoute().getSequence())
             .setJob(job.getRef().getId())
-            .setMaking(making());
+            .setIncarnation(incarnation());
     return leader
         .propose(DataCommand.newBuilder().setRenewMark(renewal))
         .thenApply(_ -> doneIfMarked(target));
@@ -142,7 +142,7 @@ final class Lot {
 
   private boolean needsRenewal(JobTarget target) {
     return JobMarks.needsRenewal(
-        TargetLookup.recordOf(leader, target.getRoute()), job.getRef().getId(), making());
+        TargetLookup.recordOf(leader, target.getRoute()), job.getRef().getId(), incarnation());
   }
 
   private CompletableFuture<JobTarget> unlessForgotten(
@@ -150,7 +150,7 @@ final class Lot {
     if (job.getIsSetBack()
         && JobMarks.mayHaveForgotten(
             TargetLookup.recordOf(leader, target.getRoute()),
-            job.getMaking(),
+            job.getIncarnation(),
             job.getEarlierJobsList())) {
       return completedFuture(
           JobPipeline.failed(
@@ -181,7 +181,7 @@ final class Lot {
     JobVisit visit =
         new JobVisit(
             job.getRef().getId(),
-            making(),
+            incarnation(),
             commit,
             job.getByOperator(),
             wasAsleep,
@@ -202,14 +202,16 @@ final class Lot {
             loop);
   }
 
-  private long making() {
-    return leader.state().summary().getFormat() < JobMarks.LASTING_UNDO_LEVEL ? 0 : job.getMaking();
+  private long incarnation() {
+    return leader.state().summary().getFormat() < JobMarks.LASTING_UNDO_LEVEL
+        ? 0
+        : job.getIncarnation();
   }
 
   /** Whether the database has had the job. It throws if this shard cannot tell now. */
   private boolean isApplied(Route route) {
     long id = job.getRef().getId();
-    if (JobMarks.has(TargetLookup.recordOf(leader, route), id, making())) {
+    if (JobMarks.has(TargetLookup.recordOf(leader, route), id, incarnation())) {
       return true;
     }
     if (leader.awake(route.getSequence()).filter(it -> it.mayYetCommitJob(id)).isPresent()) {
