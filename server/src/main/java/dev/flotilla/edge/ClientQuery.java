@@ -49,6 +49,7 @@ public final class ClientQuery {
    * the node has no time for them. Leave them alone until it has ended, which may be at once.
    */
   public void start(Access access, String baton, Buffer requests, String idempotencyKey) {
+    clientLoop.context().loop().checkOwner();
     startNanos = clientLoop.context().loop().nanoTime();
     if (baton.isEmpty() && !clientLoop.admits(access.tenant())) {
       fail(QueryScheduler.OVERLOADED);
@@ -69,11 +70,13 @@ public final class ClientQuery {
   }
 
   private void answer(Route database, String servedBy, Buffer answer) {
+    clientLoop.context().loop().checkOwner();
     clientLoop.meter.onAnswer(startNanos);
     client.onAnswer(database, servedBy, answer);
   }
 
   private void fail(Failure failure) {
+    clientLoop.context().loop().checkOwner();
     clientLoop.meter.onFailure(startNanos, failure);
     client.onFailure(failure);
   }

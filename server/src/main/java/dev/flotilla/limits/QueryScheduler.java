@@ -152,6 +152,7 @@ public final class QueryScheduler {
 
   /** Never call it from within an entry. */
   public void submit(Entry entry, long nowNanos) {
+    loop.checkOwner();
     if (!inTurn) {
       inTurn = true;
       turnStartNanos = nowNanos;

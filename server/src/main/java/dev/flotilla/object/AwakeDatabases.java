@@ -81,6 +81,7 @@ public final class AwakeDatabases {
       PageReader reader,
       Volume volume,
       Consumer<DatabaseObject> onGone) {
+    node.resources().loop.checkOwner();
     makeRoom();
     DatabaseObject object = new DatabaseObject(node, shard, database, reader, volume, onGone);
     awake.addLast(object);

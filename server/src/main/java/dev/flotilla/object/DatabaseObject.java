@@ -116,6 +116,7 @@ public final class DatabaseObject {
 
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
   public void query(QueryCall call) {
+    node.resources.loop.checkOwner();
     database.used = true;
     database.pages.keepOutOfCache(call.job != null && call.job.keepsOutOfCache());
     Failure refusal = database.stopped;
@@ -212,6 +213,7 @@ public final class DatabaseObject {
    * @param lastVersion no commit above this version has been applied, or ever will be
    */
   public void stop(Failure cause, long lastVersion) {
+    node.resources.loop.checkOwner();
     if (database.stopped != null) {
       return;
     }

@@ -82,6 +82,7 @@ public final class Bridge {
     }
 
     void add(Runnable task) {
+      from.checkOwner();
       batch.add(task);
       if (batch.size() == 1) {
         from.execute(flush);

@@ -25,6 +25,12 @@ public interface Loop extends Executor {
 
   Timer schedule(Duration delay, Runnable task);
 
+  /**
+   * Says that the caller is about to touch this loop's state. Tests stop the node if that is on
+   * another thread. In production it does nothing.
+   */
+  default void checkOwner() {}
+
   /** Runs {@code task} after the rest of this turn's work, so that it can act on all of it. */
   default void atEndOfTurn(Runnable task) {
     execute(task);

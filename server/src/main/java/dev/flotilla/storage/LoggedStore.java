@@ -52,6 +52,7 @@ public abstract class LoggedStore implements Store, EntryLog {
     }
   }
 
+  private final Loop loop;
   private final LogSizes sizes;
   private final Overlay overlay;
   private final LogWriter log;
@@ -67,6 +68,7 @@ public abstract class LoggedStore implements Store, EntryLog {
    * @param beforeLog how far tables that have no log yet had been synced
    */
   protected LoggedStore(Parts parts, RandomGenerator random, SyncPoint beforeLog) {
+    this.loop = parts.loop;
     this.sizes = parts.sizes;
     SyncPoint mark = parts.mark.read();
     Checkpoint stored = Checkpoint.of(parts.tables);
@@ -129,6 +131,7 @@ public abstract class LoggedStore implements Store, EntryLog {
 
   @Override
   public void write(Batch batch) {
+    loop.checkOwner();
     if (batch.isEmpty()) {
       return;
     }

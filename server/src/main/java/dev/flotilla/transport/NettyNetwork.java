@@ -142,6 +142,7 @@ public final class NettyNetwork implements Network {
   @Override
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request, Duration timeout) {
+    loop.checkOwner();
     TypedCall<A> call = new TypedCall<>(method, request, loop.nanoTime() + timeout.toNanos());
     if (node.equals(self)) {
       long tag = ownCalls.add(call);
@@ -154,6 +155,7 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void call(String node, Call call) {
+    loop.checkOwner();
     Peer peer = peers.get(node);
     if (peer == null) {
       failLater(call, Code.UNREACHABLE.because("the fleet has no node named " + node));
@@ -177,6 +179,7 @@ public final class NettyNetwork implements Network {
 
   @Override
   public <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message) {
+    loop.checkOwner();
     Peer peer = peers.get(node);
     if (node.equals(self)) {
       loop.execute(() -> handlers.receiveOwn(method, message));

@@ -50,6 +50,7 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request, Duration timeout) {
+    loop.checkOwner();
     if (!network.hasMachine(node)) {
       return failedFuture(Code.UNREACHABLE.because(node + " has never been started"));
     }
@@ -156,6 +157,7 @@ final class Endpoint implements Network {
 
   @Override
   public <Q extends MessageLite> void send(String node, Method<Q, ?> method, Q message) {
+    loop.checkOwner();
     Link link = network.link(machine, node);
     if (loop.isStopped() || !link.takesOneWayMessages() || !mayConnect(node, link)) {
       return;

@@ -49,9 +49,15 @@ final class SideLoop implements Loop {
   }
 
   @Override
+  public void checkOwner() {
+    process.checkRunning(this);
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
+    checkOwner();
     SimLoop.Alarm alarm = new SimLoop.Alarm(task);
-    process.schedule(delay, () -> execute(alarm));
+    process.setAlarm(delay, () -> execute(alarm));
     return alarm;
   }
 
@@ -61,7 +67,7 @@ final class SideLoop implements Loop {
   }
 
   private void runNext() {
-    tasks.element().run();
+    process.runAs(this, tasks.element());
     tasks.remove();
     if (!tasks.isEmpty()) {
       runNextAfter(0);

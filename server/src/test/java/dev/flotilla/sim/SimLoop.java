@@ -1,5 +1,7 @@
 package dev.flotilla.sim;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -7,6 +9,8 @@ import java.util.Queue;
 
 /** The threads of one simulated process. Their tasks wait while it is paused, and die with it. */
 final class SimLoop implements Loop {
+  private static final Object BACKGROUND = new Object();
+
   private final World world;
   private final Machine machine;
   private final Clocks clocks;
@@ -16,6 +20,10 @@ final class SimLoop implements Loop {
   private final Queue<Runnable> heldTasks = new ArrayDeque<>();
 
   private long backgroundNanos = 200_000;
+
+  /** The thread whose task is running: a loop, or {@link #BACKGROUND}. Null within a test's own. */
+  private Object running;
+
   private boolean paused;
   private boolean stopped;
 
@@ -41,7 +49,32 @@ final class SimLoop implements Loop {
   }
 
   @Override
+  public void checkOwner() {
+    checkRunning(this);
+  }
+
+  void checkRunning(Loop owner) {
+    checkState(running == null || running == owner, "a thread touches another loop's state");
+  }
+
+  /** Runs {@code task} now, as one of the process's threads. */
+  void runAs(Object thread, Runnable task) {
+    Object outer = running;
+    running = thread;
+    try {
+      task.run();
+    } finally {
+      running = outer;
+    }
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
+    checkOwner();
+    return setAlarm(delay, task);
+  }
+
+  Timer setAlarm(Duration delay, Runnable task) {
     Alarm alarm = new Alarm(task);
     world.afterNanos(clocks.trueNanos(delay), () -> runOrHold(alarm, heldTimers));
     return alarm;
@@ -49,7 +82,7 @@ final class SimLoop implements Loop {
 
   /** Background tasks run whole, but in any order. */
   void runInBackground(Runnable task) {
-    executeAfter(world.random().nextLong(backgroundNanos + 1), task);
+    executeAfter(world.random().nextLong(backgroundNanos + 1), () -> runAs(BACKGROUND, task));
   }
 
   void executeAfter(long trueNanos, Runnable task) {
@@ -113,7 +146,7 @@ final class SimLoop implements Loop {
   private void run(Runnable task) {
     world.enter(machine);
     machine.countTask();
-    task.run();
+    runAs(this, task);
   }
 
   static final class Alarm implements Timer, Runnable {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.Int64Value;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -49,6 +50,36 @@ class WorldTest {
     LongStream.range(0, 50).forEach(this::echo);
     world.runFor(ofSeconds(1));
     assertThat(heard).hasSize(50).isSorted();
+  }
+
+  @Test
+  void aFurtherLoopKeepsItsOrderAndPausesWithItsProcess() {
+    Loop further = world.machine("a").newLoop().loop();
+    world.machine("a").pause();
+    LongStream.range(0, 200).forEach(number -> further.execute(() -> heard.add(number)));
+    world.runFor(ofSeconds(1));
+    assertThat(heard).isEmpty();
+
+    world.machine("a").resume();
+    world.runFor(ofSeconds(1));
+    assertThat(heard).hasSize(200).isSorted();
+  }
+
+  @Test
+  void onlyItsOwnerMayTouchALoopsState() {
+    NodeContext node = world.context("a");
+    Loop further = world.machine("a").newLoop().loop();
+    List<Runnable> trespasses =
+        List.of(
+            () -> node.background().execute(() -> echo(1)),
+            () -> node.loop().execute(further::checkOwner),
+            () -> further.execute(() -> echo(2)));
+    for (Runnable trespass : trespasses) {
+      trespass.run();
+      assertThatThrownBy(() -> world.runFor(ofSeconds(1)))
+          .hasMessageContaining("touches another loop's state");
+    }
+    assertThat(heard).isEmpty();
   }
 
   @Test

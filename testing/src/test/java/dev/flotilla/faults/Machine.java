@@ -53,6 +53,7 @@ final class Machine {
                 "@" + run.resolve("node-jvm.options"),
                 "-XX:ActiveProcessorCount=2",
                 "-Dflotilla.fronts=" + Layout.clientLoops(entry),
+                "-Dflotilla.checkOwners=true",
                 "-Djava.io.tmpdir=" + home,
                 "-XX:AOTCache=" + run.resolve("program/node.aot"),
                 "-cp",

@@ -129,6 +129,7 @@ final class Delivery extends QueryCall implements Call {
   }
 
   void send(Route destination, long nowNanos) {
+    loop.checkOwner();
     route = destination;
     calls = 0;
     if (mayCall(nowNanos)) {

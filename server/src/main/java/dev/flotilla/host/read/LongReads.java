@@ -65,6 +65,7 @@ final class LongReads {
    * too once another read has tried to load the schema that this one needs.
    */
   CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
+    context.loop().checkOwner();
     SchemaMemo schema = view.schema();
     boolean loads = !schema.isKnown();
     CompletableFuture<Void> load = loading.get(schema);

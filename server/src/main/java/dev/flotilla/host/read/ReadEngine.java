@@ -116,6 +116,7 @@ final class ReadEngine implements QueryCall.Reader {
 
   @Override
   public boolean trySpread(QueryCall call) {
+    loop.checkOwner();
     if (!peek.isLoneRead(call)) {
       return false;
     }
@@ -181,6 +182,7 @@ final class ReadEngine implements QueryCall.Reader {
   }
 
   private Outcome runBriefly(QueryCall call, DatabaseView view) {
+    loop.checkOwner();
     if (!node.host.admits(call.grant, view.record())) {
       return Outcome.NEEDS_LEADER;
     }

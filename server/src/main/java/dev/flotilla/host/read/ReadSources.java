@@ -30,6 +30,7 @@ final class ReadSources {
    * @param arrivals reads that have not been counted yet
    */
   void confirm(Route route, List<QueryCall> arrivals, Consumer<ReadSource> next) {
+    loop.checkOwner();
     int era = shards.directory().era(route.getShard());
     for (QueryCall read : arrivals) {
       era = Math.max(era, read.era);

@@ -54,6 +54,9 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   private static final int NO_SUCH_INTERFACE = Integer.MAX_VALUE;
 
+  /** Tests of real processes turn it on. As a constant, it costs a compiled query nothing. */
+  private static final boolean CHECKS_OWNER = Boolean.getBoolean("flotilla.checkOwners");
+
   private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
 
@@ -141,6 +144,15 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public void checkOwner() {
+    if (CHECKS_OWNER && !eventLoop.inEventLoop()) {
+      halt.accept(
+          new IllegalStateException(
+              "the thread " + Thread.currentThread().getName() + " touches another loop's state"));
+    }
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     Future<?> scheduled = eventLoop.schedule(() -> runOrHalt(task), delay.toNanos(), NANOSECONDS);
     return () -> scheduled.cancel(false);
@@ -153,6 +165,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
 
   @Override
   public void atEndOfTurn(Runnable task) {
+    checkOwner();
     eventLoop.executeAfterEventLoopIteration(() -> runOrHalt(task));
   }
 
