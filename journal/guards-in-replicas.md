@@ -15,7 +15,7 @@ Two rounds of rules in the server either [refused harmless pushes](bugs/sync-har
 | Refuse each delete that an insert of the same rowid follows | Only reasoned. An app that deletes its last row and adds one would be stuck. |
 | Refuse a push while a pull's answer may be on its way | Only reasoned. With a long poll, most pushes would throw, and a leader's memory is lost in a failover. |
 | Count how many changes a replay repeats | Only reasoned. A replay splits some changes and drops others, and too high a count skips a new one. |
-| Triggers in the pulled pages, and hashes of applied changes | Chosen. [The manual](../docs/internals/sync.md) has the design. |
+| Triggers in the pulled pages, and hashes of applied changes | Chosen. `docs/internals/sync.md` of 9219f978 has the design. |
 
 With one replica that wrote and pushed beside a long poll for 6 s, 0.4.0 made 4,194 rows of 273 inserts. Now 188 inserts gave 188.
 Of 60 random histories with pushes during pulls, 44 ended wrong on 0.4.0, and none does now.
@@ -41,3 +41,5 @@ Of 60 random histories with pushes during pulls, 44 ended wrong on 0.4.0, and no
 - In a replica, a prepared insert with a rowid as its key took 18 µs in place of 9, and preparing it 240 µs in place of 14. One that meets a row, as an upsert or a `REPLACE` does, took about 600 µs in place of 20. Each is one run on a busy machine.
 - The patch lies at the file's end, so growth sends all of it again. A tester measured 296 kB with 100 tables and 3.8 MB with 1,500, against 12 kB.
 - The patch rests on the client's private tables. A short run passed with 0.6.0 and 0.7.2 too. **0.4.4 cannot open a file with a trigger,** and its pull is the same as a later one's.
+
+**In 0.6.0** the guards were deleted. [Accepting pushes](accepting-pushes.md) says why.

@@ -17,7 +17,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [ON CONFLICT (u) DO NOTHING needed the right to read](ignored-conflict-needs-read.md) | an `INSERT` needs `data_add` | open | `TableTokensTest.namingTheColumnsOfAConflictToIgnoreReadsNothing`, expected to fail | none |
 | [A shard is handed back to its full home, and reads that worked are refused](handed-back-to-full-home.md) | B17, F20 | partly fixed | `HandoverRoomTest`; for what is left, its `aFullLeaderMakesWayForOneThatIsLessFull`, expected to fail | When all of a shard's disks are short of room, it is more often led from another site than its home. |
 | [An UPDATE got SQLITE_IOERR on the stream that had taken a schema past 16 MiB](own-large-schema-fails-update.md) | P1 | fixed | `StoredColumnCheckTest.aStreamThatHasMadeItsSchemaTooLargeToReadIsStillChecked`, which failed before | a stream that needs its definitions after changing them reads the schema once more; not measured |
-| [The guards broke programs that worked on 0.4.0](sync-guards-broke-programs.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/src/replica-guards.test.ts`; `old-sync-client` and `replica-without-guards` in `e2e/known`, expected to fail | with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine. |
+| [The guards broke programs that worked on 0.4.0](sync-guards-broke-programs.md) | a program that follows the manual of 0.4.0 keeps working | fixed | `e2e/src/stored-replicas.test.ts`; "gets no trigger or view of ours" in `e2e/src/pushes.test.ts` | see [the design](../accepting-pushes.md) |
 | [After a fleet's restore took a move back, lists got 503 without end](undone-move-stalls-delivery.md) | C8, D9 | fixed | `FleetRestoreTest`, which now checks each shard's last entry | One more entry for each shard that such a move had reached. |
 | [A job's reduce that crashed SQLite could crash each host of its ledger](reduce-crashes-every-host.md) | one tenant cannot stop a node | fixed | "a job's reduce that crashes its host" in `e2e/src/crash.test.ts`, which failed before | none |
 | [A new leader let deletes double a blocked database again](delete-allowance-starts-again.md) | B15 | fixed | `DeleteAllowanceTest`, `DeleteCeilingTest` | A delete that needs over 64 pages beyond the size at which its database was blocked gets `BLOCKED`. A large delete from a full-text index can. Level 6 has a flag in a commit and a field in a volume. |
@@ -43,8 +43,8 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | `DistantElectionTest.aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly`, expected to fail | none |
 | [An organization's usage and jobs may be kept outside its pinned groups' region](usage-outside-pinned-region.md) | None says otherwise. The manual promises it only with `--region` | a limit | `PinsTest.aPinnedGroupTakesItsAccountsLedgerAlong`, expected to fail | none |
 | [A repeated keyed job misreported a database that was restored in place](restore-undoes-renewed-mark.md) | A migration is applied exactly once. | fixed, but for a limit | `JobRepeatsTest.alsoIfARestoreInPlaceBringsTheOlderMarkBack` and `aMarkThatABranchWasBornWithAndHasUndoneHidesNoLossOfALaterRun` | After a restore, a database can keep up to 16 more marks. The fix needs level 5. |
-| [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | partly fixed | `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail | see [the design](../guards-in-replicas.md) |
-| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | partly fixed | `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts` | see [the guards](../guards-in-replicas.md) |
+| [A push did not say what its replica had pulled](sync-push-names-no-revision.md) | acknowledged writes survive, and a change is applied once | fixed, but for a limit | `e2e/src/push-merge.test.ts`; for what a pull loses inside the replica, `pull-loses-unsent-change` in `e2e/known`, a stated limit | see [the design](../accepting-pushes.md) |
+| [Harmless pushes are refused, and hold up the later ones](sync-harmless-push-refused.md) | a program that follows the manual of 0.4.0 keeps working | fixed | `e2e/src/push-merge.test.ts`; `PushTest` | see [the design](../accepting-pushes.md) |
 | [After every node restarts under load, queries fail for up to two minutes](known-cold-restart.md) | D9 | partly fixed | `StarvedCheckpointTest` and `QuerySchedulerTest.butStillServesFiveAccountsInEachSecond` for creates; for what is left, `e2e/known/cold-start-serves-less.mjs`, expected to fail | while a young node is crowded, most creates get 429, as all did on 0.4.0 |
 | [A file or dump that needs a collation or function of the app's is refused](clients5-app-collation.md) | P19, P24 | partly fixed | `AppCollationTest`; for what is left, `transfer.KnownBugsTest.aDumpWithACollationOfTheAppsIsImported`, expected to fail | none |
 | [A key on a write inside a transaction counted for nothing if the COMMIT had none](clients5-key-in-transaction.md) | D24, D25 | partly fixed | `KeysInTransactionsTest`, and `MovesTest.soDoesAKeyInsideATransactionThatCommitsDuringTheCopy`; for what is left, `KeysInTransactionsTest.aRepeatGetsTheFirstAnswer`, expected to fail | one more look-up for each key at its commit, and a receipt for each; a transaction may have 10,000 keyed writes; such a repeat gets 409, not the first answer |
@@ -64,12 +64,12 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [At a clean stop, a chained COMMIT that was stored got 504](streams6-chained-commit-unknown-at-stop.md) | D7, D20 | partly fixed | `StreamHandoffTest.aRequestThatHasCommittedAndWaitsBehindAnIdleTransactionFinishesAtAStop` and `thoseThatHaveNoTimeToFinishStillTellOfTheirCommits`; for what is left, `StreamHandoffTest.aStopCutsNoRequestShort`, expected to fail | a request that has committed and still runs in a stopping leader's last quarter second gets `SQLITE_INTERRUPT` for the rest, though it might just have finished |
 | [A STRICT table of 0.1.0 with a mistyped virtual column could be neither read whole nor dumped](strict-virtual-column.md) | O17, O19 | partly fixed | `IndexUpgradeTest.whatCannotBeReadOrComputedIsLeftAlone`, `ConversionTest.whatCannotBeReadOrComputedComesBack`; for what is left, `sql.KnownBugsTest.anOlderStrictTableWithAMistypedVirtualColumnCanBeRead`, expected to fail | none |
 | [A read that began with a comment waited for another request's commit](core-read-waits-for-stalled-write.md) | A read does not wait for another request's commit | partly fixed | `ObjectTest.aLoneReadDoesNotWaitForAnothersCommit`, `norDoesAPragmaThatOnlyReads`, `norOneThatCannotWriteNorACheck`; for what is left, `norAReadTransactionThatStaysOpen`, expected to fail | none |
-| [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed, but for words that a trigger computes | `EditionUpgradeTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
+| [The finalize to level 5 left some indexes stale, and made a read wait](finalize-and-regular-expressions.md) | O19, D4, D11 | fixed | `EditionUpgradeTest`; `DoubtfulWordsTest` | a stream ends at the finalize if its temporary definitions have a regular expression |
 | [A node deleted confirmed writes that no other node had](fork-loser-deleted.md) | Never lose data that was confirmed as saved | partly fixed | `raft.SetAsideTest`, `e2e/src/set-aside.test.ts` | A member whose copy is given up after an override or a restore first writes the whole shard to a file. That takes time and room, and with no room it does not rejoin. |
 | [An override marked creates that were under way as lost, though no disk was lost](override-loses-unconfirmed-create.md) | A database can be queried once its create is acknowledged | partly fixed | `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail | If the proof fails only after the fence, the override takes a second attempt. |
 | [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | fixed | `DroppedParentsTest`, `ForeignKeysOffTest`, `e2e/src/orms/foreign-keys.ts` | a lone `PRAGMA foreign_keys = OFF` is refused, and so is a teardown that drops a parent first in autocommit. Such programs need a token with the keys off. |
 | [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
-| [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | partly fixed | `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail | one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too. |
+| [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | fixed | `e2e/src/push-merge.test.ts`; `PushTest` | see [the design](../accepting-pushes.md) |
 | [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
 | [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
 | [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
@@ -113,7 +113,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [With backups on, a database could not be deleted while it was branched all the time](branches-starve-delete.md) | D9 | fixed | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, `oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` and `deletesThatKeepFailingStarveNoBranch` | A branch of a database that is being deleted waits for that delete, which takes 1.2 s if the store hangs. |
 | [A keyed job that was made again said `done` for a database that lacked the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | fixed | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase` | A migration's log entry takes 8 more bytes, and its mark about 4. The fix needs level 5. |
 | [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | a caller of `/info` that sends neither `User-Agent` nor `Accept` gets its 404 one call later |
-| [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed | "is not sent again after a restore" in `e2e/src/sync.test.ts`; "the next database of a name" in `e2e/src/replica-guards.test.ts` | a restore reads the schema while its database is stopped, and copies the marks if there are any |
+| [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed | "is not sent again after a restore" in `e2e/src/pushes.test.ts` | a restore reads the schema while its database is stopped, and copies the marks if there are any |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
 | [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole | none |
 | [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`. `e2e/src/overload.alone.ts` holds the promise on three real hosts, which are too few to show the bug | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
@@ -586,7 +586,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [Listeners with long lists of tables ran a node out of memory](stress-listeners-tables-kill-node.md) | an edge holds its limit of listeners, and gives the next 429 | fixed | `ListenerRoundsTest` | a listener with a large request counts as several |
 | [`migrate()` on a libSQL replica deleted the children of a rebuilt table](sync-migrate-deletes-children.md) | both of Turso's clients work, and acknowledged writes survive | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | requests with the header `x-libsql-client-version` leave the edge's short path. Not measured. Outside `migrate()`, the `PRAGMA` is refused below level 5, and for a client that uses neither the edge's `https` URL nor its own address. |
 | [A move under steady writes sent a libSQL replica the whole database](sync-move-resends-database.md) | a sync sends only the changed pages, also across a failover and a move | fixed | `SyncPlansTest.aMoveInTheMiddleOfASyncCostsNoWholeDownload` | a move takes two steps along for each replica, while they fit |
-| [A push that failed in one row committed the others, and triggers wrote their rows twice](sync-push-half-commits.md) | a transaction commits whole or not at all; past a limit, nothing is changed | fixed | `PushTest`; "a push" in `e2e/src/sync.test.ts` | a push runs on a worker, and its connection is not used again. Not measured. A refused change holds up a replica's later ones until the app's `transform` leaves it out. |
+| [A push that failed in one row committed the others, and triggers wrote their rows twice](sync-push-half-commits.md) | a transaction commits whole or not at all; past a limit, nothing is changed | fixed | `PushTest`; "a push" in `e2e/src/pushes.test.ts` | a push runs on a worker, and its connection is not used again. Not measured. A refused change holds up a replica's later ones until the app's `transform` leaves it out. |
 | [A libSQL replica could not write again after a lost answer, or once its name was used again](sync-replica-stuck.md) | a fault suspends availability only while it lasts and 10 s more; after a reused name, the app need do nothing | fixed | "a libSQL replica's writes" in `e2e/src/sync.test.ts` | see [the migration's](sync-migrate-deletes-children.md) |
 | [A database with its own `request_millis` fails all statements after an upgrade](upgrade-locks-out-limited-database.md) | O19, O16 | fixed | `EditionUpgradeTest.aDatabaseWithAShortLimitOfItsOwnOpensThoughTheWorkDoesNotFit`, `onlyAPatternThatMayMatchOtherwiseIsInDoubt` | none |
 | [A migration that its owner had undone ran again](undone-migration-runs-again.md) | A database has a migration exactly once | fixed | `JobRepeatsTest.oneThatItsOwnerHasUndoneMeanwhileStaysUndone` | A mark takes two more bytes. The fix needs level 5. |
@@ -611,7 +611,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A database that an override lost is restored with an older state](lost-database-restores-older.md) | a restore from a backup gives the last state, or says what is missing | fixed | `backup.upload.RestoreTest.databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore` | none |
 | [The simulator's judge took a lost candidacy for a vote](judge-counts-dead-candidacy.md) | None. The judge was wrong. | fixed | `ConfirmedAnswersTest` | None |
 | [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed | `RevocationsTest.oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` | A source that was branched without a pause got 503 for its delete, until [such branches were held](branches-starve-delete.md). |
-| [A push that was sent again was applied twice](sync-push-applied-twice.md) | a push's changes are applied once | fixed | "is applied once if its request is sent twice" in `e2e/src/sync.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain` | two look-ups in each push. Not measured. |
+| [A push that was sent again was applied twice](sync-push-applied-twice.md) | a push's changes are applied once | fixed | "is applied once if its request is sent twice" in `e2e/src/pushes.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain` | two look-ups in each push. Not measured. |
 | [After an override during a move, the loss of one site stopped the shard](override-in-move-needs-site.md) | F8, B7 | fixed | `OverrideStepsTest.anHeirThatWasJoiningMayFailTogetherWithTheLeaverInItsSite` | none |
 | [The audit list missed calls that were answered late](audit-misses-late-calls.md) | The audit list has every management call but a `GET`, even one that was refused | fixed | `DeadlineTest.theAuditListHasItUnderTheIdThatItsCallerGot`, `e2e/src/late-changes.test.ts` | none |
 | [A migration waited for the write lock of a database that it was to skip](skipped-database-needs-lock.md) | A database with another `user_version` is skipped | fixed | `JobsTest.aDatabaseAtAnotherVersionIsSkippedWithoutItsWriteLock` | One more statement on each database. |
@@ -619,7 +619,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [An integrity check lost the last rowid and the count of changes](integrity-check-zeroes-rowid.md) | D16, P1 | fixed | `StoredColumnsTest.aCheckKeepsTheLastRowidAndTheCountOfChanges` | none |
 | [One machine's wrong clock counted twice, and refused restores to a time](one-machine-refuses-past.md) | C17 | fixed | BirthTimeTest.aWrongClockThatTheSequencerSharesWithOneHostRefusesNoPast | none |
 | [Writes after a failed script succeeded, and never committed](writes-after-failed-script.md) | acknowledged writes survive | fixed | `MisledClientsTest.noWriteSlipsIntoTheTransactionOfItsFailedScript` | `@tursodatabase/serverless` can no longer commit the first half of a script that began a transaction and failed |
-| [A pull after a conflict left the replica unreadable](sync-pull-breaks-replica.md) | both of Turso's clients work | fixed | "gets past a conflict that a pull … has met" in `e2e/src/sync.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain` | from level 5 on, a pull from a database that has had no push runs SQLite on a worker, and sends a few more pages. Not measured. |
+| [A pull after a conflict left the replica unreadable](sync-pull-breaks-replica.md) | both of Turso's clients work | fixed | "gets past a conflict that a pull … has met" in `e2e/src/pushes.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain` | from level 5 on, a pull from a database that has had no push runs SQLite on a worker, and sends a few more pages. Not measured. |
 | [Flotilla's own work on a tenant's text had no bound](own-work-on-text-unbounded.md) | one tenant cannot stop a node | fixed | `e2e/src/large-schemas.test.ts` and `TextWorkTest` | a statement whose checks need a collection of over a quarter of `query_memory_bytes` gets `SQLITE_NOMEM`. Each turn sets a thread-local. The time was not measured. |
 | [`ALTER COLUMN` showed listeners a view of Flotilla's own](alter-column-names-own-view.md) | a commit's notice names the app's tables | fixed | the `ALTER COLUMN` case of `CommitNoticesTest.eachCommitNamesItsTables`, which had expected the wrong name | none |
 | [Over the storage limit, a replica's deletes could not be pushed](pushed-delete-blocked.md) | reads and deletes always work | fixed | `PushTest.whereNothingMayGrowAPushMayDeleteOrFreePages` | a push that frees pages passes whatever else it writes |

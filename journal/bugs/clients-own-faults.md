@@ -29,3 +29,5 @@ The three builds each traded a clear error at the first open for a wrong or a la
 Several rows of this table were wrong: the server could mend [what a pull replays, keys and renames](../guards-in-replicas.md), [a pull that broke its replica](sync-pull-breaks-replica.md) and [writes after a failed script](writes-after-failed-script.md).
 
 Two more rows were wrong: [the doubled rowid](cursor-doubles-rowid.md) and [the infinity](libsql-returns-infinity.md).
+
+**In 0.6.0.** What a push leaves out is part of [the merge that an owner accepts](../accepting-pushes.md). `auto_vacuum` and virtual columns open with the client's `experimental` flags. A stored column, a vector index and libSQL's older SQLite are stated limits.

@@ -1,8 +1,8 @@
 # The finalize to level 5 left some indexes stale, and made a read wait
 
 - **Promise:** O19, D4, D11
-- **State:** fixed, but for words that a trigger computes
-- **Test:** `EditionUpgradeTest`
+- **State:** fixed
+- **Test:** `EditionUpgradeTest`; `DoubtfulWordsTest`
 - **Cost:** a stream ends at the finalize if its temporary definitions have a regular expression
 
 **Found by** the tester of the operator's tools, in [the fix of regular expressions](../regular-expressions.md).
@@ -19,3 +19,5 @@ We found a fourth ourselves. An import took a file of 0.4.0 for an older SQLite'
 
 **Left.** If a trigger passes a regular expression's result to a full-text index, those are the app's own words. They stay, and a later `'delete'` may compute others.
 As after any commit, a transaction that has only read before the upgrade's commit gets `SQLITE_BUSY_SNAPSHOT` when it writes.
+
+**In 0.6.0.** An index that a trigger feeds so is [refused until its owner fills it again](../doubtful-words.md).

@@ -32,3 +32,5 @@ Until then its searches are refused. The owner's `'rebuild'` takes it off the li
 
 **The other old values.** The same proof holds for [words that a trigger made with a regular expression](finalize-and-regular-expressions.md), since the index does not keep their text.
 A `UNIQUE` stored column cannot be mended either if two of its rows now give one value. Both rows, the constraint and the new values cannot all stand, and to keep one old value is the only choice that drops nothing.
+
+**In 0.6.0.** The FTS4 indexes with `matchinfo=fts3` or `languageid`, and those with a trigger's regular expression, are [refused until their owner fills them again](../doubtful-words.md). `DoubtfulWordsTest` shows it.

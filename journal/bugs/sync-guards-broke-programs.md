@@ -1,9 +1,9 @@
 # The guards broke programs that worked on 0.4.0
 
 - **Promise:** a program that follows the manual of 0.4.0 keeps working
-- **State:** partly fixed
-- **Test:** `e2e/src/replica-guards.test.ts`; `replica-without-guards` in `e2e/known`, expected to fail
-- **Cost:** with a rowid as the key, a local `UPDATE` takes 0.3 to 0.55 ms in place of 0.01, and an upserted row 0.6 to 1.2 ms. Guards took about 6 kB a table before the last mend, which made them longer. These are single runs on a busy machine.
+- **State:** fixed
+- **Test:** `e2e/src/stored-replicas.test.ts`; "gets no trigger or view of ours" in `e2e/src/pushes.test.ts`
+- **Cost:** see [the design](../accepting-pushes.md)
 
 **Found by** testers of [the guards](../guards-in-replicas.md).
 
@@ -24,3 +24,5 @@
 **What is left.** A `transform` that skips an upsert's last row has the others refused. A replica that has never pulled sends nothing for a rename, and its push has the same steps and mark as one for an earlier database.
 
 **Other tries.** libSQL read none of eight spellings of an infinity. Keeping the hashes of a whole large push made a pull take 9 s for 10,000 rows, and 69 s for 30,000.
+
+**In 0.6.0.** The guards are deleted, and pushes are [refused unless the owner accepts them](../accepting-pushes.md).

@@ -1,9 +1,9 @@
 # Harmless pushes are refused, and hold up the later ones
 
 - **Promise:** a program that follows the manual of 0.4.0 keeps working
-- **State:** partly fixed
-- **Test:** `e2e/known/harmless-push-refused.mjs`, expected to fail. For the fixed parts, `e2e/src/replica-guards.test.ts`, `PushTest` and "arrives under a trigger that tidies one of its values" in `e2e/src/sync.test.ts`
-- **Cost:** see [the guards](../guards-in-replicas.md)
+- **State:** fixed
+- **Test:** `e2e/src/push-merge.test.ts`; `PushTest`
+- **Cost:** see [the design](../accepting-pushes.md)
 
 **Found by** testers of [the fix to pushes](sync-push-half-commits.md), and of [the later refusals](sync-push-differs-from-replica.md).
 
@@ -36,3 +36,5 @@ A later row was the replica's own if its commit had also moved the replica's mar
 
 The first five could be mended, by asking that the row has lived without a gap since the oldest version of any replica. One abandoned replica would then bring the refusals back.
 The last cannot, since that push has the same count as one from a replica that has just been filled. So all of it was taken out. "Does not overwrite a row that has taken the id of one which it had" in `e2e/src/sync.test.ts` failed before that.
+
+**In 0.6.0.** The rules that refused these pushes are deleted. All pushes are [refused unless the owner accepts them](../accepting-pushes.md), and then run as they are.

@@ -2,7 +2,7 @@
 
 - **Promise:** both of Turso's clients work
 - **State:** fixed
-- **Test:** "gets past a conflict that a pull … has met" in `e2e/src/sync.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain`
+- **Test:** "gets past a conflict that a pull … has met" in `e2e/src/pushes.test.ts`; `PushTest.aRowThatFailsMayBeDeletedOrWrittenAgain`
 - **Cost:** from level 5 on, a pull from a database that has had no push runs SQLite on a worker, and sends a few more pages. Not measured.
 
 **Found by** a tester of [the fix to pushes](sync-push-half-commits.md). An unsent row broke a `UNIQUE` constraint against the server's rows. After the next `pull()`, the client could not read its file, with the unsent writes in it.

@@ -2,7 +2,7 @@
 
 - **Promise:** a push's changes are applied once
 - **State:** fixed
-- **Test:** "is applied once if its request is sent twice" in `e2e/src/sync.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain`
+- **Test:** "is applied once if its request is sent twice" in `e2e/src/pushes.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain`
 - **Cost:** two look-ups in each push. Not measured.
 
 **Found by** an independent tester of replicas. The rows of a table with no primary key were there twice.

@@ -1,9 +1,9 @@
 # An accepted push gave the server other rows than the replica had
 
 - **Promise:** both of Turso's clients work, and acknowledged writes survive
-- **State:** partly fixed
-- **Test:** `PushTest`; "is refused if it would …" in `e2e/src/sync.test.ts`; `e2e/known/push-differs-from-replica.mjs`, expected to fail
-- **Cost:** one look-up for each pushed delete from a table with a delete trigger or action, and for later inserts there. Not measured. Some harmless pushes look the same, and are refused too.
+- **State:** fixed
+- **Test:** `e2e/src/push-merge.test.ts`; `PushTest`
+- **Cost:** see [the design](../accepting-pushes.md)
 
 **Found by** an independent tester of replicas. The fixer found the last four with the real client, 0.7.1, and by reading the first fix.
 
@@ -38,3 +38,5 @@ A trigger's change comes before the update that fired it. With `WHEN new.edits =
 Both pushed `SET edits = 1` and then `SET body = 'b', edits = 0`, with the mark 3. So no answer to that push is right for both, and a refusal would strand both for good.
 A note from inside the app's trigger could tell them apart, but notes are lost in statements of several rows.
 See also [the clients' own faults](clients-own-faults.md).
+
+**In 0.6.0.** No rule could catch every case. Pushes are [refused unless the owner accepts them](../accepting-pushes.md), and with them a stated merge.

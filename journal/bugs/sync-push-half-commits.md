@@ -2,7 +2,7 @@
 
 - **Promise:** a transaction commits whole or not at all; past a limit, nothing is changed
 - **State:** fixed
-- **Test:** `PushTest`; "a push" in `e2e/src/sync.test.ts`
+- **Test:** `PushTest`; "a push" in `e2e/src/pushes.test.ts`
 - **Cost:** a push runs on a worker, and its connection is not used again. Not measured. A refused change holds up a replica's later ones until the app's `transform` leaves it out.
 
 **Found by** an independent test of replicas, and a review of the manual. A local transaction of `@tursodatabase/sync` inserted a 9 MB row and deleted the old one. `push()` threw, and after a pull neither side had either row.
@@ -35,3 +35,5 @@ So a mirror would both lose and double rows. Skipping the delete of a `REPLACE` 
 - After a push that was refused for a conflict, the next pull breaks the replica. See [the clients' own faults](clients-own-faults.md).
 
 The refusal of a taken integer key also hits a replica's upsert of its own row, which the client sends in the same form. An independent tester found that. The refusal stays, since without it another client's row is lost in silence.
+
+**In 0.6.0.** A push is still whole or not at all. The refusal of rows that a trigger would write again is gone: pushes are [refused unless the owner accepts them](../accepting-pushes.md), and with them that the server's triggers fire.

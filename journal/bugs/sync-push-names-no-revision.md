@@ -1,9 +1,9 @@
 # A push did not say what its replica had pulled
 
 - **Promise:** acknowledged writes survive, and a change is applied once
-- **State:** partly fixed
-- **Test:** `e2e/src/replica-guards.test.ts`; for what is left, `push-during-pull-repeats` and `push-lands-in-another-column` in `e2e/known`, expected to fail
-- **Cost:** see [the design](../guards-in-replicas.md)
+- **State:** fixed, but for a limit
+- **Test:** `e2e/src/push-merge.test.ts`; for what a pull loses inside the replica, `pull-loses-unsent-change` in `e2e/known`, a stated limit
+- **Cost:** see [the design](../accepting-pushes.md)
 
 **Found by** independent testers of clients. The fixer of pushes found the last one in the client's source.
 
@@ -26,3 +26,5 @@ Guarding only the moved columns was tried, and failed. After `DROP c`, the repla
 - A repeat is not known if it has over 1,000 changes, or if a trigger or a new column has altered it. It is then applied again, as before. Past 1,000, that replica's next pulls do not check ids either, since they would fail on its own rows.
 - A last column that is dropped, and another that is added, look like a rename. Refusing both would strand every replica with unsent rows after a rename.
 - After a drop, a replay looks for the wrong key if the key has moved, or if an update has set the old last column. Where it finds no row, no trigger fires, and the change is lost.
+
+**In 0.6.0.** Pushes are [refused unless the owner accepts them](../accepting-pushes.md), and with them the rule that a push which overlaps a pull is sent again.

@@ -2,7 +2,7 @@
 
 - **Promise:** `restores-in-place`; each write is applied once
 - **State:** fixed
-- **Test:** "is not sent again after a restore" in `e2e/src/sync.test.ts`; "the next database of a name" in `e2e/src/replica-guards.test.ts`
+- **Test:** "is not sent again after a restore" in `e2e/src/pushes.test.ts`
 - **Cost:** a restore reads the schema while its database is stopped, and copies the marks if there are any
 
 **Found by** an independent test of replicas. `@tursodatabase/sync` pushed a mistaken `DELETE`, and the owner restored in place. The replica pulled and pushed with no new write, and the table was empty again.
@@ -14,3 +14,5 @@
 An override, or a shard's restore from its backup, loses a push together with its mark. The replica then sends it again, and it is applied once in the history that remains. This was reasoned, and not run.
 
 A new database under an old name has no marks either, and got the same changes. [A tag in each change's number](sync-push-names-no-revision.md) now refuses them.
+
+**In 0.6.0.** The next database of a name refuses the old replica's pushes only because [it does not have the setting](../accepting-pushes.md). With it, they arrive.
