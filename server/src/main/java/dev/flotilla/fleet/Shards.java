@@ -8,6 +8,9 @@ import java.util.stream.Stream;
 
 /** A shard's number tells its kind. Numbers start at 1 and are never reused. */
 public final class Shards {
+  /** From here on a placement has the membership with which its shard's last move ended. */
+  public static final int SETTLED_LEVEL = 6;
+
   /** Lower numbers are the usage ledger's. */
   public static final int FIRST_DATA_SHARD = 1_000;
 

@@ -17,6 +17,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
@@ -256,17 +257,19 @@ final class Listings {
         ? (query.getForEras()
                 ? rounds.joinToLearnPublished()
                 : rounds.join().thenCompose(shardRounds::after))
-            .thenApply(
-                complete -> placementsSince(query.getKnownVersion()).setComplete(complete).build())
-        : completedFuture(placementsSince(query.getKnownVersion()).build());
+            .thenApply(complete -> placementsFor(query).setComplete(complete).build())
+        : completedFuture(placementsFor(query).build());
   }
 
-  private Placements.Builder placementsSince(long knownVersion) {
+  private Placements.Builder placementsFor(PlacementsQuery query) {
+    long knownVersion = query.getKnownVersion();
     Placements.Builder placements = Placements.newBuilder().addAllHints(shardRounds.strays());
     for (Entry entry : map.placementEntries().values()) {
       placements.setVersion(Math.max(placements.getVersion(), entry.getSequence()));
       if (entry.getSequence() > knownVersion) {
-        placements.addShards(entry.getPlacement());
+        Placement placed = entry.getPlacement();
+        placements.addShards(
+            query.getForEras() ? placed : placed.toBuilder().clearSettled().build());
       }
     }
     for (NodeRecord node : map.fleet().nodesSince(knownVersion)) {

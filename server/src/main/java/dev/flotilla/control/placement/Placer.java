@@ -109,6 +109,7 @@ public final class Placer {
     overrides.review();
     drains.review();
     finalizer.review();
+    replicaRebalancer.relocations().review();
     databaseRebalancer.review();
     proximity.review();
     epoch.after(replicaRebalancer.review(), _ -> reviewLater());

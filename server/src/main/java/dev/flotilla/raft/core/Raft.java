@@ -13,6 +13,7 @@ import dev.flotilla.raft.log.Terms;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.Halt;
 import dev.flotilla.wire.raft.HeartbeatReply;
@@ -29,9 +30,11 @@ import dev.flotilla.wire.raft.VoteRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -43,7 +46,10 @@ import org.slf4j.LoggerFactory;
  * what outlives a {@link RaftRole}, and the rules about terms and votes that all roles share.
  */
 public final class Raft {
-  /** What all the cores of a node have in common. See {@code FleetHosts} for {@code hosts}. */
+  /**
+   * What all the cores of a node have in common. See {@code FleetHosts} for {@code hosts}, and
+   * {@link CatalogQuestion} for {@code catalog}.
+   */
   public record Node(
       String name,
       long incarnation,
@@ -51,6 +57,7 @@ public final class Raft {
       Tuning tuning,
       RandomGenerator random,
       Supplier<Optional<List<String>>> hosts,
+      IntFunction<CompletableFuture<Placement>> catalog,
       Healing healing,
       Pacing pacing,
       BiPredicate<String, String> sharesSite) {}

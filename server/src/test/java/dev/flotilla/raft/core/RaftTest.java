@@ -12,6 +12,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.EntryLog;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Append;
 import dev.flotilla.wire.raft.AppendReply;
 import dev.flotilla.wire.raft.ChangeMembers;
@@ -29,6 +30,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -206,6 +208,7 @@ final class RaftTest {
             Tuning.DEFAULT,
             new SplittableRandom(1),
             () -> Optional.of(VOTERS),
+            _ -> CompletableFuture.completedFuture(Placement.getDefaultInstance()),
             new Healing(() -> Topologies.of("a", "b", "c")),
             new Pacing(),
             String::equals);
