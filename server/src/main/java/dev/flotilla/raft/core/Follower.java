@@ -123,7 +123,7 @@ public final class Follower implements RaftRole {
           "waits for a leader that has entry %s of term %s, which this node may have acknowledged"
               .formatted(floor.getIndex(), floor.getTerm()));
     }
-    return Optional.of("has no leader");
+    return raft.restartObstacle().or(() -> Optional.of("has no leader"));
   }
 
   /**

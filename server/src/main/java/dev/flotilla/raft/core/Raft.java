@@ -2,6 +2,7 @@ package dev.flotilla.raft.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.HardState;
@@ -93,6 +94,9 @@ public final class Raft {
   /** Other threads read it. */
   private volatile RaftRole role;
 
+  /** It is null unless the replica began as a follower, on the word of its machine's mark. */
+  private @Nullable RestartCheck restartCheck;
+
   /** The last one whose lives have been noted. */
   private Membership notedMembership = Membership.getDefaultInstance();
 
@@ -137,6 +141,7 @@ public final class Raft {
     // A leader that is well gets the time to reach this node.
     this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;
     role = firstRole();
+    restartCheck = role instanceof Follower ? new RestartCheck(this) : null;
   }
 
   private RaftRole firstRole() {
@@ -174,6 +179,9 @@ public final class Raft {
     this.now = now;
     leaderlessTicks = role instanceof Leader ? 0 : leaderlessTicks + 1;
     reluctantTicks = Math.max(0, reluctantTicks - 1);
+    if (restartCheck != null && takesPart()) {
+      restartCheck.tick();
+    }
     role.tick();
   }
 
@@ -197,7 +205,9 @@ public final class Raft {
     } else if (message.hasProbe()) {
       answerProbe(from, message.getProbe().getNonce());
     } else if (message.hasStatus()) {
-      onStatus(from, message.getStatus());
+      onStatus(from, message.getTerm(), message.getStatus());
+    } else if (isCheckingRestart()) {
+      enterEra(HardState.era(message.getTerm()));
     } else if (message.getLife() < hardState.lives.of(from)) {
       pointToMembers(from);
     } else if (message.hasVoteRequest()) {
@@ -303,6 +313,7 @@ public final class Raft {
     node.outdateEarlierDisks().accept(shard);
     isInLatestLife = true;
     recollection.stopWaiting();
+    restartCheck = null;
     hardState.restore(node.incarnation(), term, node.name(), floor);
   }
 
@@ -519,8 +530,18 @@ public final class Raft {
   boolean isHoldingVotes() {
     return now < votesHeldUntil
         || recollection.isAwaited()
+        || isCheckingRestart()
         || role instanceof Leader
         || (role instanceof Follower follower && follower.expectsLateHeartbeat());
+  }
+
+  private boolean isCheckingRestart() {
+    return restartCheck != null && restartCheck.isOpen();
+  }
+
+  /** Whom a follower that has restarted still has to hear from. */
+  Optional<String> restartObstacle() {
+    return Optional.ofNullable(restartCheck).filter(RestartCheck::isOpen).map(RestartCheck::stuck);
   }
 
   public long votesHeldUntil() {
@@ -691,7 +712,15 @@ public final class Raft {
     return false;
   }
 
-  private void onStatus(String from, MemberStatus status) {
+  private void onStatus(String from, long term, MemberStatus status) {
+    if (restartCheck != null) {
+      restartCheck.onStatus(from, term, status);
+    }
+    onMembersTold(from, status);
+  }
+
+  /** {@code from} is empty for the catalog. */
+  void onMembersTold(String from, MemberStatus status) {
     if (retireIfRemoved(status)) {
       return;
     }

@@ -56,9 +56,7 @@ class CatalogEraTest {
     assertThat(rolesOfAAndC()).doesNotContain("leader");
   }
 
-  /** They see just what they would after a plain restart in a partition. */
   @Test
-  @ExpectedToFail("not to contain")
   void norIfNobodyIs() {
     overrideAndKeepOnlyDisksFromBefore();
     shard.world.network().isolate(a.name(), c.name());
@@ -68,15 +66,45 @@ class CatalogEraTest {
     shard.runSeconds(10);
 
     assertThat(rolesOfAAndC()).doesNotContain("leader");
+    assertThat(shard.fleet.reports().get(a.name()).getStuckList())
+        .anyMatch(it -> it.contains("waits to hear from " + b.name()));
+  }
+
+  @Test
+  void aPlainRestartBesideAMemberThatIsDownNeedsOnlyTheRoutingReplicas() {
+    shard.write(3);
+    shard.world.machine("control-1").crash();
+    shard.world.machine("control-2").crash();
+    b.crash();
+    a.restart();
+    c.restart();
+    shard.runSeconds(2);
+
+    assertThat(rolesOfAAndC()).contains("leader");
+    assertThat(shard.count()).isEqualTo(3);
+  }
+
+  @Test
+  void andOneOfAllMembersNeedsNobodyElse() {
+    shard.write(3);
+    shard.world.network().isolate(a.name(), b.name(), c.name());
+    List.of(a, b, c).forEach(Machine::restart);
+    shard.runSeconds(3);
+
+    assertThat(shard.world.await(shard.countAt(a))).isEqualTo(3);
   }
 
   @Test
   void anEdgeDeposesOneWhoseHostsHaveNotHeardFromTheCatalog() {
+    // With b's disk from before too, nobody whom they hear from knows of the override.
+    Runnable setBackB = b.disk().copyWithMark();
     overrideAndKeepOnlyDisksFromBefore();
-    shard.world.network().isolate(a.name(), c.name());
-    a.restart();
-    c.restart();
+    setBackB.run();
+    shard.world.network().isolate(a.name(), b.name(), c.name());
+    List.of(a, b, c).forEach(Machine::restart);
     shard.runSeconds(10);
+    b.crash();
+    shard.runSeconds(5);
     assertThat(rolesOfAAndC()).contains("leader");
 
     shard.world.network().heal();
