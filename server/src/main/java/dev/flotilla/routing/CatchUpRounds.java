@@ -2,6 +2,7 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import java.util.function.Predicate;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.catalog.Quorums;
@@ -37,7 +38,11 @@ final class CatchUpRounds {
 
   private static final Duration LOOK_PERIOD = Duration.ofMillis(10);
 
-  private record Round(QuorumPoll poll, boolean complete) {}
+  /**
+   * A round is {@code heardOut} if the log has reached the best of a read quorum, and {@code
+   * complete} if those replicas are also sure that their disks have not gone back.
+   */
+  private record Round(QuorumPoll poll, boolean heardOut, boolean complete) {}
 
   private final NodeContext context;
   private final CatalogLog log;
@@ -71,10 +76,22 @@ final class CatchUpRounds {
    * that the sequencer had announced.
    */
   CompletableFuture<Boolean> joinToLearnPublished() {
+    return joinToLearnPublished(Round::complete);
+  }
+
+  /**
+   * The same, but replicas count that cannot rule out old disks. Shards wait for this after a power
+   * cut, and so it must not need the centre.
+   */
+  CompletableFuture<Boolean> joinToLearnPlacements() {
+    return joinToLearnPublished(Round::heardOut);
+  }
+
+  private CompletableFuture<Boolean> joinToLearnPublished(Predicate<Round> isEnough) {
     return nextRound()
         .thenCompose(round ->
             readUntil(() -> knowsPublished(round.poll()), round.poll())
-                .thenApply(_ -> round.complete() && knowsPublished(round.poll())));
+                .thenApply(_ -> isEnough.test(round) && knowsPublished(round.poll())));
   }
 
   /** The refusal for an answer that needed a complete round. */
@@ -109,7 +126,8 @@ final class CatchUpRounds {
     started.increment();
     Quorums before = quorums();
     Position own = log.last();
-    String counted = vouches(voter.status()) ? context.name() : "";
+    boolean counts = voter.counts();
+    String counted = voter.isSure() ? context.name() : "";
     boolean alone = before.canRead(counted::equals) && voter.isFed();
     return QuorumPoll.take(
             context,
@@ -118,19 +136,21 @@ final class CatchUpRounds {
             poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)
         .thenApply(
-            poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counted));
+            poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counts, counted));
   }
 
   private CompletableFuture<Round> catchUp(
-      QuorumPoll poll, Position best, Quorums before, String counted) {
+      QuorumPoll poll, Position best, Quorums before, boolean counts, String counted) {
     return readUntil(() -> hasReached(best), poll)
         .thenCompose(_ -> {
           // Even a fleet's first sequencer leaves an entry, so empty logs prove nothing.
           boolean reached = best.getEpoch() > 0 && hasReached(best);
           boolean enough = isEnough(quorums(), poll, counted);
+          boolean heard =
+              quorums().canRead(it -> it.equals(context.name()) ? counts : poll.counts(it));
           return reached && !enough && !quorums().equals(before)
               ? nextRound()
-              : completedFuture(new Round(poll, reached && enough));
+              : completedFuture(new Round(poll, reached && heard, reached && enough));
         });
   }
 
@@ -144,14 +164,7 @@ final class CatchUpRounds {
   }
 
   private static boolean isEnough(Quorums quorums, QuorumPoll poll, String counted) {
-    return quorums.canRead(replica ->
-        replica.equals(counted)
-            || vouches(poll.statuses().getOrDefault(replica, FeedStatus.getDefaultInstance())));
-  }
-
-  /** Old disks may elect a sequencer, which refills them, but cannot tell where the log ends. */
-  private static boolean vouches(FeedStatusOrBuilder replica) {
-    return replica.getCounts() && !replica.getKnownOld();
+    return quorums.canRead(replica -> replica.equals(counted) || poll.isSure(replica));
   }
 
   private Quorums quorums() {

@@ -255,7 +255,7 @@ final class Listings {
   CompletableFuture<Placements> placements(PlacementsQuery query) {
     return query.getAfterRound()
         ? (query.getForEras()
-                ? rounds.joinToLearnPublished()
+                ? rounds.joinToLearnPlacements()
                 : rounds.join().thenCompose(shardRounds::after))
             .thenApply(complete -> placementsFor(query).setComplete(complete).build())
         : completedFuture(placementsFor(query).build());

@@ -69,6 +69,11 @@ final class Voter {
     return remembers() && log.isAboveFloor();
   }
 
+  /** Disks that may be old can elect a sequencer, but cannot tell where the log ends. */
+  boolean isSure() {
+    return counts() && knownOld.isEmpty();
+  }
+
   /** The log has every published entry, so an old disk has been made good. */
   void onCurrent() {
     if (!knownOld.isEmpty()) {
@@ -84,10 +89,10 @@ final class Voter {
 
   /**
    * The replica promised nothing above {@code epoch}, and is to count again from the best log of
-   * its peers. One that began empty has only their word for that log, and so shares their doubt.
+   * its peers. Unless a read quorum of them is sure of that log, their disks may all be old.
    */
   void recover(long epoch, QuorumPoll peers) {
-    if (promise.getIncarnation() == 0 && peers.hasOldDisk()) {
+    if (!log.map().fleet().quorums().canRead(peers::isSure)) {
       context.store().write(KnownOld.notingCatalog(context.store().incarnation()));
       knownOld = KnownOld.ofCatalog(context.store());
     }

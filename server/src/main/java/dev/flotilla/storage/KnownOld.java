@@ -28,7 +28,6 @@ public final class KnownOld {
   private KnownOld() {}
 
   static void note(Tables tables, long incarnation) {
-    tables.write(notingCatalog(incarnation));
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
@@ -39,7 +38,7 @@ public final class KnownOld {
     tables.flush();
   }
 
-  /** A batch that notes the catalog alone as old. */
+  /** A batch that notes that the routing replica's catalog may be old. */
   public static Batch notingCatalog(long incarnation) {
     return new Batch()
         .put(Space.STORE, key(CATALOG_PREFIX, incarnation), Ints.toByteArray(EVERY_SHARD));
@@ -53,7 +52,7 @@ public final class KnownOld {
     return read(store, PREFIX);
   }
 
-  /** The routing replica has notes of its own, since it clears them in its own time. */
+  /** The routing replica makes and clears its own notes, and the mark has no say in them. */
   public static KnownOld ofCatalog(View store) {
     return read(store, CATALOG_PREFIX);
   }

@@ -1,6 +1,7 @@
 package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
@@ -208,7 +209,6 @@ class RoutingTest {
   }
 
   @Test
-  @ExpectedToFail("sure of a missing name")
   void soAreThoseWhoseMachinesHaveRebooted() {
     assertUnsureUntilRefilled(Disk::restore);
   }
@@ -280,6 +280,29 @@ class RoutingTest {
     rig.replicas.forEach(replica -> world.machine(replica).powerLoss());
     rig.replicas.forEach(replica -> world.machine(replica).restart());
     rig.await(() -> rig.stuck().isEmpty());
+
+    // They cannot tell this from disks that were set back, so they vouch only for what they have.
+    for (String replica : rig.replicas) {
+      assertThat(rig.lookUp(replica, "app").getDatabasesList()).containsExactly(app);
+    }
+    assertThatThrownBy(() -> rig.list("site-2-a")).hasMessageContaining("to be sure of the answer");
+
+    rig.controls.forEach(control -> world.machine(control).restart());
+    rig.awaitHealth();
+    rig.runSeconds(3);
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+    assertThat(rig.list("site-2-a")).containsExactly(app);
+  }
+
+  @Test
+  void oneReplicaThatRebootsWithoutTheCentreIsSureAgain() {
+    Database app = rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).powerLoss());
+    for (String replica : rig.replicas) {
+      world.machine(replica).powerLoss();
+      world.machine(replica).restart();
+      rig.runSeconds(3);
+    }
 
     assertThat(rig.list("site-2-a")).containsExactly(app);
   }

@@ -74,8 +74,9 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
     return status.getCounts() && status.getPublished() >= sequence;
   }
 
-  public boolean hasOldDisk() {
-    return statuses.values().stream().anyMatch(FeedStatus::getKnownOld);
+  /** Whether a replica counts, and can tell where the log ends. */
+  public boolean isSure(String replica) {
+    return counts(replica) && !statuses.getOrDefault(replica, FeedStatus.getDefaultInstance()).getKnownOld();
   }
 
   /** The end of the best log that can be read. */
