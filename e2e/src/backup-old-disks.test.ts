@@ -13,7 +13,7 @@ await cluster.up();
 const app = await cluster.newDatabase("CREATE TABLE t (a); INSERT INTO t VALUES (1)");
 const disks = cluster.nodes.map((node) => node.entry.data_dir);
 
-/** A reboot also loses the marks in shared memory, by which nodes would know their disks for old. */
+/** The nodes also lose both kinds of marks, by which they would know their disks for old. */
 async function shutDown(): Promise<void> {
   const maps = await Promise.all(
     cluster.nodes.map((node) => readFile(`/proc/${node.pid}/maps`, "utf8")),
@@ -21,6 +21,7 @@ async function shutDown(): Promise<void> {
   await cluster.down();
   const marks = maps.flatMap((it) => /\/dev\/shm\/flotilla-\w+/.exec(it)?.[0] ?? []);
   for (const mark of marks) await rm(mark, { force: true });
+  await rm(join(cluster.dir, "marks"), { recursive: true });
 }
 
 await backedUp(cluster);

@@ -16,7 +16,7 @@ async function copyFolder(node: Node): Promise<void> {
   await cp(node.entry.data_dir, `${node.entry.data_dir}.old`, { recursive: true });
 }
 
-/** A reboot also loses the mark in shared memory, by which the node would know its disk for old. */
+/** A reboot loses the mark in shared memory, by which the node would know its disk for old. */
 async function rebootOnCopy(node: Node): Promise<void> {
   const mark = /\/dev\/shm\/flotilla-\w+/.exec(await readFile(`/proc/${node.pid}/maps`, "utf8"));
   assert.ok(mark);
@@ -39,6 +39,17 @@ async function witnessed(): Promise<void> {
   );
 }
 
+async function overrideAll(shards: Status["shards"]): Promise<void> {
+  await Promise.all(
+    shards.map(({ shard }) =>
+      eventually(async () =>
+        ok(await cluster.admin(`/shards/${shard}/override`, { body: { accept_data_loss: true } })),
+      ),
+    ),
+  );
+  await cluster.healthy();
+}
+
 it("shards whose disks have all gone back halt and say why, until an override", async () => {
   const database = await cluster.newDatabase("CREATE TABLE t (a); INSERT INTO t VALUES (1)");
   await Promise.all(hosts.map(copyFolder));
@@ -48,6 +59,7 @@ it("shards whose disks have all gone back halt and say why, until an override", 
   await witnessed();
 
   await Promise.all(hosts.map(rebootOnCopy));
+  await rm(join(cluster.dir, "marks"), { recursive: true, force: true, maxRetries: 5 });
   await Promise.all(hosts.map((host) => host.start()));
 
   const { shards } = await eventually(async () => {
@@ -65,15 +77,28 @@ it("shards whose disks have all gone back halt and say why, until an override", 
   const log = await readFile(join(cluster.dir, "logs", "site-1-a.log"), "utf8");
   assert.match(log, /"ERROR".*is halted on this node/);
 
-  await Promise.all(
-    shards.map(({ shard }) =>
-      eventually(async () =>
-        ok(await cluster.admin(`/shards/${shard}/override`, { body: { accept_data_loss: true } })),
-      ),
-    ),
-  );
-  await cluster.healthy();
+  await overrideAll(shards);
   await database.column("INSERT INTO t VALUES (3)");
   await witnessed();
   assert.deepEqual(await database.column("SELECT a FROM t"), [1, 3]);
+});
+
+it("after a reboot, the second marks still show that the disks are old", async () => {
+  const database = await cluster.newDatabase("CREATE TABLE t (a); INSERT INTO t VALUES (1)");
+  await Promise.all(hosts.map(copyFolder));
+  await Promise.all(hosts.map((host) => host.start()));
+  await cluster.healthy();
+  await database.column("INSERT INTO t VALUES (2)");
+
+  await Promise.all(hosts.map(rebootOnCopy));
+  await Promise.all(hosts.map((host) => host.start()));
+
+  const { shards } = await eventually(async () => {
+    const status = ok(await cluster.admin<Status>("/status"));
+    assert.match(status.stuck.join(), /this node's disk is an old copy/);
+    return status;
+  });
+  assert.equal((await database.probe()).status, 503);
+  await overrideAll(shards);
+  assert.deepEqual(await database.column("SELECT a FROM t"), [1]);
 });

@@ -26,5 +26,6 @@ export async function unpackCluster(archive: string, dir: string): Promise<void>
   for (const node of await readdir(join(dir, "nodes"))) {
     const hash = createHash("sha256").update(`node ${node} of fleet ${id}`).digest("hex");
     await rm(`/dev/shm/flotilla-${hash}`, { force: true });
+    await rm(`/var/tmp/flotilla-${hash}.mark`, { force: true });
   }
 }

@@ -75,6 +75,7 @@ record ClusterFolder(Path path) {
     int cores = Runtime.getRuntime().availableProcessors();
     List<String> command = new ArrayList<>(List.of("env"));
     command.addAll(words(System.getProperty("flotilla.node.environment", "")));
+    command.add("FLOTILLA_MARK_DIR=" + path.resolve("marks"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))

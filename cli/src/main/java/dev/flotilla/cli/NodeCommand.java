@@ -42,6 +42,15 @@ final class NodeCommand implements Callable<Integer> {
   private Path dataDir;
 
   @Option(
+      names = "--mark-dir",
+      paramLabel = "DIR",
+      defaultValue = "${env:FLOTILLA_MARK_DIR:-/var/tmp}",
+      description =
+          "A folder on another disk than the data, for a small file by which the node notices an"
+              + " old copy of its data after a reboot (default: FLOTILLA_MARK_DIR, or /var/tmp).")
+  private Path markDir;
+
+  @Option(
       names = "--log",
       paramLabel = "FILE",
       description = "Log to this file, in rotation (default: standard error).")
@@ -51,7 +60,7 @@ final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, JoranException, InterruptedException {
     Crashes.watch();
     startLog();
-    Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY);
+    Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY, markDir.toAbsolutePath());
     BulkThreads.giveWay();
     HeapPrimer.start();
     if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {

@@ -52,7 +52,12 @@ final class Rehearsal {
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {
       authority.issue(node, dir);
-      Node.start(fleetFile, node.name(), dir.resolve(node.name()), /* sharedMemory= */ dir);
+      Node.start(
+          fleetFile,
+          node.name(),
+          dir.resolve(node.name()),
+          /* sharedMemory= */ dir,
+          /* markDir= */ dir);
       nodes.add(ClusterFiles.node(node, /* pid= */ 0, "", List.of()));
     }
     ClusterFile cluster = ClusterFiles.write(dir, fleet, nodes);

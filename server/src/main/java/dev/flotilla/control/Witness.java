@@ -10,6 +10,7 @@ import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.routing.Gateways;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
@@ -26,6 +27,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Remembers how far each shard has come, on a disk that is not the shard's, so that a shard whose
@@ -46,6 +48,9 @@ public final class Witness implements ShardSightings {
   /** The answers of several sites share a write and a sync. */
   private static final Duration SAVE_DELAY = Duration.ofMillis(100);
 
+  /** But only the sequencer may have seen a create, and its node may fail along with the shard. */
+  private static final Duration SAVE_PAUSE = Duration.ofMillis(10);
+
   private static final char TAG = 'W';
 
   private final NodeContext context;
@@ -54,6 +59,7 @@ public final class Witness implements ShardSightings {
   private final Gateways gateways;
   private final Counter pollsTaken;
   private final Map<Integer, Sighting> sightings = new HashMap<>();
+  private final SharedRun<Void> saves;
   private Batch unsaved = new Batch();
 
   public Witness(NodeContext context) {
@@ -61,6 +67,7 @@ public final class Witness implements ShardSightings {
     this.context = context;
     this.polls = new SitePolls(context, HostPoll.newBuilder().setSightingsOnly(true).build());
     this.gateways = Gateways.fromCentre(context);
+    this.saves = new SharedRun<>(context.loop(), SAVE_PAUSE, this::save);
     this.pollsTaken = context.metrics().counter("flotilla.witness.polls");
   }
 
@@ -89,6 +96,7 @@ public final class Witness implements ShardSightings {
     Stamp next = successor.getStamp();
     if (last.equals(sighted) ? !next.equals(last) : isLaterInTerm(next, last)) {
       keep(successor);
+      saveNow();
     }
   }
 
@@ -114,6 +122,9 @@ public final class Witness implements ShardSightings {
       }
       Sighting last = sightings.get(reported.getShard());
       if (last == null || isLaterInTerm(reported.getStamp(), last.getStamp())) {
+        if (unsaved.isEmpty()) {
+          context.loop().schedule(SAVE_DELAY, this::saveNow);
+        }
         keep(reported);
       } else if (!reported.getStamp().equals(last.getStamp())) {
         check(leader.getHost(), last);
@@ -137,16 +148,17 @@ public final class Witness implements ShardSightings {
 
   private void keep(Sighting sighting) {
     sightings.put(sighting.getShard(), sighting);
-    if (unsaved.isEmpty()) {
-      context.loop().schedule(SAVE_DELAY, this::save);
-    }
     byte[] key = new Key().tag(TAG).int32(sighting.getShard()).bytes();
     unsaved.put(Space.CONTROL, key, sighting.toByteArray());
   }
 
-  private void save() {
+  private void saveNow() {
+    Futures.on(context.loop(), saves.join(), _ -> {});
+  }
+
+  private CompletableFuture<Void> save() {
     context.store().write(unsaved);
     unsaved = new Batch();
-    Futures.on(context.loop(), context.store().sync(), _ -> {});
+    return context.store().syncUnhurried();
   }
 }

@@ -20,6 +20,7 @@ public final class Witnesses {
 
   private final NodeContext context;
   private List<String> names = List.of();
+  private List<String> outsideCentre = List.of();
   private @Nullable Topology chosenFor;
 
   public Witnesses(NodeContext context) {
@@ -36,8 +37,20 @@ public final class Witnesses {
               .map(Node::name)
               .distinct()
               .toList();
+      List<Node> centre = topology.with(Role.CONTROL);
+      outsideCentre =
+          replicas.stream()
+              .filter(it -> centre.stream().noneMatch(control -> control.site().equals(it.site())))
+              .map(Node::name)
+              .toList();
     }
     return names;
+  }
+
+  /** Those that an outage of the control nodes' sites leaves running. */
+  public List<String> outsideCentre() {
+    var _ = names();
+    return outsideCentre;
   }
 
   private static List<Node> farApart(List<Node> replicas) {

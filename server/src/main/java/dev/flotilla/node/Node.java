@@ -108,11 +108,12 @@ public final class Node {
   private @Nullable ClientLoops clientLoops;
 
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
-  public static void start(Path fleetPath, String name, Path dataDir, Path sharedMemory)
+  public static void start(
+      Path fleetPath, String name, Path dataDir, Path sharedMemory, Path markDir)
       throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
     try {
-      Node node = new Node(fleetPath, name, dataDir, sharedMemory);
+      Node node = new Node(fleetPath, name, dataDir, sharedMemory, markDir);
       node.serve();
       Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     } catch (StoreFailure failure) {
@@ -120,7 +121,8 @@ public final class Node {
     }
   }
 
-  private Node(Path fleetPath, String name, Path dataDir, Path sharedMemory) throws IOException {
+  private Node(Path fleetPath, String name, Path dataDir, Path sharedMemory, Path markDir)
+      throws IOException {
     this.fleetPath = fleetPath;
     this.dataDir = dataDir;
     this.fleet = FleetFile.read(fleetPath);
@@ -138,7 +140,8 @@ public final class Node {
     }
 
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
-    var settings = new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory);
+    var settings =
+        new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory, markDir);
     this.store = RocksStore.open(settings, loop, metrics, Halt::because);
 
     // Only now, with the store's lock held, is it certain that no other process uses the folder.

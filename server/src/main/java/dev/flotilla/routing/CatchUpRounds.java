@@ -2,7 +2,6 @@ package dev.flotilla.routing;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import java.util.function.Predicate;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogPositions;
 import dev.flotilla.catalog.Quorums;
@@ -15,13 +14,13 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.SharedRun;
 import dev.flotilla.wire.feed.FeedStatus;
-import dev.flotilla.wire.feed.FeedStatusOrBuilder;
 import dev.flotilla.wire.feed.Position;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /** Catch-up rounds: a replica asks its peers where they stand, and takes the best of their logs. */
 final class CatchUpRounds {
@@ -135,8 +134,8 @@ final class CatchUpRounds {
             /* fence= */ 0,
             poll -> isEnough(before, poll, counted),
             this::offerUnlessFedSoon)
-        .thenApply(
-            poll -> catchUp(poll, CatalogPositions.later(own, poll.best()), before, counts, counted));
+        .thenApply(poll ->
+            catchUp(poll, CatalogPositions.later(own, poll.best()), before, counts, counted));
   }
 
   private CompletableFuture<Round> catchUp(

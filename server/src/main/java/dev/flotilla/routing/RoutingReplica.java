@@ -121,6 +121,10 @@ public final class RoutingReplica {
               + " other routing replicas before it counts");
     } else if (!voter.counts()) {
       status.addStuck("the routing replica has not caught up with the best of its peers yet");
+    } else if (!voter.isSure()) {
+      status.addStuck(
+          "the routing replica has restarted along with most others, and cannot rule out old disks"
+              + " until a sequencer has fed it");
     }
     inspector.describe(status);
   }

@@ -152,6 +152,9 @@ public abstract class Shard implements StateMachine {
       if (entry.getPreviousInShard() < proposedCursor) {
         continue;
       }
+      if (entry.hasDatabaseCreated() && entry.getSequence() > delivered && replica.isUnsure()) {
+        break; // It may have made that database before, and confirmed writes to it.
+      }
       // Way is made for later entries meanwhile, so that their waits do not add up.
       CompletableFuture<Void> way = makeWayFor(entry);
       if (entry.getPreviousInShard() == proposedCursor && !way.isDone()) {

@@ -5,7 +5,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What a {@link Mark} knows of the other disks that the node has run on since its machine booted.
+ * What a {@link Mark} knows of the other disks that the node has run on. A {@link SecondMark}
+ * carries that over a reboot, which begins a new incarnation on the same disk.
  *
  * <p>The mark's history has the last point of each incarnation that another replaced. Between them,
  * as points of no incarnation, are the shards whose replicas went on from the disk of that time. An

@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
@@ -31,6 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class RocksStore extends LoggedStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
+  private static final long MARK_PERIOD_MILLIS = 500;
 
   /**
    * After a failed flush RocksDB resumes only once it is idle, and it takes a second to refuse each
@@ -46,8 +48,10 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
    * @param onlyCopy no peer could refill this store, so a corrupt one must not be replaced; a note
    *     in the folder overrules it
    * @param sharedMemory a folder for the mark, usually {@code /dev/shm}
+   * @param markDir a folder for the {@link SecondMark}, best on another disk than the store
    */
-  public record Settings(Path dataDir, String owner, boolean onlyCopy, Path sharedMemory) {}
+  public record Settings(
+      Path dataDir, String owner, boolean onlyCopy, Path sharedMemory, Path markDir) {}
 
   /** What one attempt to open a folder holds. */
   private static final class Resources implements AutoCloseable {
@@ -56,6 +60,8 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     final ExecutorService flushThread = thread("flush");
     final ScheduledExecutorService sweepThread =
         Executors.newSingleThreadScheduledExecutor(named("compactor"));
+    final ScheduledExecutorService markThread =
+        Executors.newSingleThreadScheduledExecutor(named("second-mark"));
     final StoreFolder folder;
     final CorruptCopies corrupt;
     final Shelf shelf;
@@ -88,6 +94,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     public void close() throws IOException {
       endWriters();
       sweepThread.close();
+      markThread.close();
       files.close();
       tables.close();
     }
@@ -130,6 +137,10 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
         SharedMark mark = SharedMark.open(settings.sharedMemory(), settings.owner());
         held.register(mark::close);
         held.register(folder.lock());
+        SecondMark second =
+            new SecondMark(
+                settings.markDir().resolve(SharedMark.fileName(settings.owner()) + ".mark"));
+        mark.inheritFrom(second);
         DiskReserve reserve = new DiskReserve(settings.dataDir());
         LogSizes sizes = LogSizes.forDisk(reserve.room().capacityBytes(), new SecureRandom());
         RocksStore store =
@@ -156,6 +167,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
                   }
                 });
         faults.haltWith(halt);
+        second.save(mark);
+        store.resources.markThread.scheduleWithFixedDelay(
+            () -> second.save(mark), MARK_PERIOD_MILLIS, MARK_PERIOD_MILLIS, MILLISECONDS);
         return store;
       } catch (IOException | RocksDBException | RuntimeException e) {
         held.close();

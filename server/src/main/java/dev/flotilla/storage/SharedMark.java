@@ -16,6 +16,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileChannel.MapMode;
 import java.nio.file.Files;
@@ -43,9 +44,16 @@ final class SharedMark implements Mark, AutoCloseable {
 
   private final MemorySegment words;
 
-  private SharedMark(@Nullable FileChannel file, MemorySegment words) {
+  private final List<SyncPoint> history;
+
+  private SharedMark(@Nullable FileChannel file, MemorySegment words, List<SyncPoint> history) {
     this.file = file;
     this.words = words;
+    this.history = new ArrayList<>(history);
+  }
+
+  static String fileName(String owner) {
+    return "flotilla-" + Hashing.sha256().hashString(owner, UTF_8);
   }
 
   static SharedMark open(Path sharedMemory, String owner) throws IOException {
@@ -53,11 +61,11 @@ final class SharedMark implements Mark, AutoCloseable {
     if (!FileChecks.isFolder(sharedMemory)
         || !Files.getFileStore(sharedMemory).type().equals("tmpfs")) {
       LOG.warn("{} is not shared memory, so each restart will wait for peers", sharedMemory);
-      return new SharedMark(null, Arena.ofAuto().allocate(WORD, 2));
+      return new SharedMark(null, Arena.ofAuto().allocate(WORD, 2), List.of());
     }
     FileChannel file =
         FileChannel.open(
-            sharedMemory.resolve("flotilla-" + Hashing.sha256().hashString(owner, UTF_8)),
+            sharedMemory.resolve(fileName(owner)),
             Set.of(CREATE, READ, WRITE, NOFOLLOW_LINKS),
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
     if (file.tryLock() == null) {
@@ -67,7 +75,18 @@ final class SharedMark implements Mark, AutoCloseable {
     if (file.size() < SyncPoint.BYTES) {
       file.write(ByteBuffer.wrap(SyncPoint.NONE.bytes()), 0);
     }
-    return new SharedMark(file, file.map(MapMode.READ_WRITE, 0, SyncPoint.BYTES, Arena.ofAuto()));
+    byte[] history = Channels.newInputStream(file.position(SyncPoint.BYTES)).readAllBytes();
+    return new SharedMark(
+        file,
+        file.map(MapMode.READ_WRITE, 0, SyncPoint.BYTES, Arena.ofAuto()),
+        SyncPoint.allOf(history));
+  }
+
+  /** A mark that is new, as after a reboot, takes over what the second one remembers. */
+  void inheritFrom(SecondMark second) {
+    if (read().equals(SyncPoint.NONE) && history().isEmpty()) {
+      addToHistory(second.inherited());
+    }
   }
 
   @Override
@@ -84,25 +103,20 @@ final class SharedMark implements Mark, AutoCloseable {
   }
 
   @Override
-  public List<SyncPoint> history() {
-    List<SyncPoint> points = new ArrayList<>();
-    ByteBuffer point = ByteBuffer.allocate(SyncPoint.BYTES);
-    try {
-      while (file != null
-          && file.read(point.clear(), (points.size() + 1L) * SyncPoint.BYTES) == SyncPoint.BYTES) {
-        points.add(SyncPoint.of(point.array()));
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return points;
+  public synchronized List<SyncPoint> history() {
+    return List.copyOf(history);
   }
 
   @Override
   public void addToHistory(SyncPoint point) {
+    addToHistory(List.of(point));
+  }
+
+  private synchronized void addToHistory(List<SyncPoint> points) {
+    history.addAll(points);
     try {
       if (file != null) {
-        file.write(ByteBuffer.wrap(point.bytes()), file.size());
+        file.write(ByteBuffer.wrap(SyncPoint.bytesOf(points)), file.size());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

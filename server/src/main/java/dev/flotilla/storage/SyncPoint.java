@@ -1,6 +1,9 @@
 package dev.flotilla.storage;
 
+import com.google.common.primitives.Bytes;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * How far a store has been synced. Each frame of the log has one, and the {@link Mark} the last.
@@ -14,6 +17,19 @@ public record SyncPoint(long incarnation, long counter) {
   static SyncPoint of(byte[] bytes) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     return new SyncPoint(buffer.getLong(), buffer.getLong());
+  }
+
+  /** A last point that is cut short is left out. */
+  static List<SyncPoint> allOf(byte[] bytes) {
+    List<SyncPoint> points = new ArrayList<>();
+    for (ByteBuffer buffer = ByteBuffer.wrap(bytes); buffer.remaining() >= BYTES; ) {
+      points.add(new SyncPoint(buffer.getLong(), buffer.getLong()));
+    }
+    return points;
+  }
+
+  static byte[] bytesOf(List<SyncPoint> points) {
+    return Bytes.concat(points.stream().map(SyncPoint::bytes).toArray(byte[][]::new));
   }
 
   byte[] bytes() {

@@ -64,7 +64,8 @@ public final class ReplicaBenchmark {
     Path folder = Files.createTempDirectory(Path.of(args[0]), "replica");
     MeterRegistry metrics = new SimpleMeterRegistry();
     NettyLoop loop = new NettyLoop(Throwable::printStackTrace);
-    var settings = new RocksStore.Settings(folder.resolve("data"), "benchmark", true, folder);
+    var settings =
+        new RocksStore.Settings(folder.resolve("data"), "benchmark", true, folder, folder);
     RocksStore store = RocksStore.open(settings, loop, metrics, Throwable::printStackTrace);
     Topology topology = Topologies.of("a");
     new ReplicaBenchmark(

@@ -178,6 +178,17 @@ class AccountViewsTest {
     rig.replicas.stream().map(world::machine).forEach(Machine::restart);
     rig.runSeconds(5);
 
+    assertThat(rig.replicas).map(this::cachedGeneration).containsOnly(1L);
+    // Their disks might be from before a later rotation.
+    for (String replica : rig.replicas) {
+      assertThat(
+              world
+                  .awaitFailure(view(replica, AccountQuery.newBuilder().setAfterRound(true)))
+                  .code())
+          .isEqualTo(Code.UNAVAILABLE);
+    }
+    rig.controls.stream().map(world::machine).forEach(Machine::restart);
+    rig.awaitHealth();
     assertThat(rig.replicas).map(this::latestGeneration).containsOnly(1L);
   }
 

@@ -7,7 +7,6 @@ import dev.flotilla.catalog.feed.FeedCalls;
 import dev.flotilla.catalog.feed.FeedReader;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.routing.RoutingClient;
@@ -279,7 +278,8 @@ class RoutingTest {
     rig.controls.forEach(control -> world.machine(control).powerLoss());
     rig.replicas.forEach(replica -> world.machine(replica).powerLoss());
     rig.replicas.forEach(replica -> world.machine(replica).restart());
-    rig.await(() -> rig.stuck().isEmpty());
+    rig.runSeconds(3);
+    assertThat(rig.stuck()).isNotEmpty().allMatch(it -> it.contains("cannot rule out old disks"));
 
     // They cannot tell this from disks that were set back, so they vouch only for what they have.
     for (String replica : rig.replicas) {

@@ -106,7 +106,7 @@ final class ReplicationBenchmark {
 
   private NodeContext open(String name, Path folder, Path marks, int port) {
     NettyLoop loop = new NettyLoop(Throwable::printStackTrace);
-    var settings = new RocksStore.Settings(folder.resolve(name), name, true, marks);
+    var settings = new RocksStore.Settings(folder.resolve(name), name, true, marks, marks);
     RocksStore store = RocksStore.open(settings, loop, metrics, Throwable::printStackTrace);
     FleetLevel level = FleetLevel.inMemory(Release.THIS);
     var network =

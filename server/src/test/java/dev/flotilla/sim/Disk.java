@@ -84,7 +84,7 @@ public final class Disk {
     return synced.backedBy(platter.contents());
   }
 
-  /** Puts an old copy back, with a reboot. */
+  /** Puts an old copy back, with a reboot that loses the second mark too. */
   public void restore(Image copy) {
     restoreUnderMark(copy);
     forgetIncarnation();
@@ -274,7 +274,16 @@ public final class Disk {
     visible = synced;
   }
 
-  void forgetIncarnation() {
+  /** The mark is lost, but the second mark keeps its history and its last point. */
+  void reboot() {
+    if (!mark.equals(SyncPoint.NONE)) {
+      markHistory.add(mark);
+    }
+    mark = SyncPoint.NONE;
+    isUnderLaterMark = false;
+  }
+
+  private void forgetIncarnation() {
     mark = SyncPoint.NONE;
     markHistory.clear();
     isUnderLaterMark = false;

@@ -114,7 +114,7 @@ public final class Machine {
   public void powerLoss() {
     powered = false;
     crash();
-    disk.forgetIncarnation();
+    disk.reboot();
     clocks.reboot();
   }
 

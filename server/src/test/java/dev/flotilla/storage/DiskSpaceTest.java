@@ -31,6 +31,8 @@ class DiskSpaceTest {
   @TempDir(factory = RocksRig.SharedMemory.class)
   private Path sharedMemory;
 
+  @TempDir private Path markDir;
+
   @ParameterizedTest
   @CsvSource({"false, false", "true, false", "false, true", "true, true"})
   void deletedRecordsGiveTheirSpaceBack(boolean asRange, boolean afterRestart) throws Exception {
@@ -131,7 +133,7 @@ class DiskSpaceTest {
   }
 
   private void open() throws IOException {
-    rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ true, sharedMemory));
+    rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ true, sharedMemory, markDir));
   }
 
   private void write(Batch batch) {

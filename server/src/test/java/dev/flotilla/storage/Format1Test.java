@@ -33,6 +33,8 @@ class Format1Test {
   @TempDir(factory = RocksRig.SharedMemory.class)
   private Path sharedMemory;
 
+  @TempDir private Path markDir;
+
   private Path old;
 
   @BeforeEach
@@ -124,7 +126,8 @@ class Format1Test {
   }
 
   private Store open() throws IOException {
-    return rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ true, sharedMemory));
+    return rig.open(
+        new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ true, sharedMemory, markDir));
   }
 
   private void setMark(SyncPoint point) throws IOException {

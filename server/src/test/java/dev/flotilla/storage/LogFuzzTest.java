@@ -34,7 +34,8 @@ class LogFuzzTest {
   @Test
   void aStoreThatNamesAnImpossibleManifestIsReplaced() throws IOException {
     Path marks = Files.createDirectory(root.resolve("marks"));
-    var settings = new RocksStore.Settings(root.resolve("disk"), "a", false, marks);
+    var settings =
+        new RocksStore.Settings(root.resolve("disk"), "a", false, marks, root.resolve("marks"));
     long incarnation = rig.open(settings).incarnation();
     rig.stop();
 
@@ -47,7 +48,8 @@ class LogFuzzTest {
     rig.stop();
     MoreFiles.deleteDirectoryContents(root, RecursiveDeleteOption.ALLOW_INSECURE);
     Path marks = Files.createDirectory(root.resolve("marks"));
-    var settings = new RocksStore.Settings(root.resolve("disk"), "a", false, marks);
+    var settings =
+        new RocksStore.Settings(root.resolve("disk"), "a", false, marks, root.resolve("marks"));
     long incarnation = rig.open(settings).incarnation();
     List<byte[]> records = write(random);
     rig.stop();

@@ -40,6 +40,8 @@ class RecoveryTest {
   @TempDir(factory = RocksRig.SharedMemory.class)
   private Path sharedMemory;
 
+  @TempDir private Path markDir;
+
   private final RocksRig rig = new RocksRig();
   private boolean onlyCopy;
   private long incarnation;
@@ -186,8 +188,57 @@ class RecoveryTest {
   }
 
   @Test
+  void anOldCopyIsKnownToBeOldAfterRebootsAndTheRightDiskIsNot() throws IOException {
+    copy("disk", "old");
+    writeAndSync(WRITES);
+    open("disk");
+    for (int i = 0; i < 3; i++) {
+      reboot();
+      assertThat(KnownOld.of(open("disk")).isEmpty()).isTrue();
+      rig.store().outdateEarlierDisks(7);
+    }
+    reboot();
+
+    assertThat(KnownOld.of(open("old")).includes(1)).isTrue();
+  }
+
+  @Test
+  void soIsOneThatWasTakenWhileTheMachineWasOff() throws IOException {
+    reboot();
+    copy("disk", "old");
+    open("disk").outdateEarlierDisks(7);
+    open("disk");
+    reboot();
+
+    KnownOld notes = KnownOld.of(open("old"));
+
+    assertThat(notes.includes(7)).as("a shard that has gone on").isTrue();
+    assertThat(notes.includes(8)).as("one that has not").isFalse();
+  }
+
+  @Test
+  void theSecondMarkVouchesForNothing() throws IOException {
+    open("disk");
+    reboot();
+
+    assertOpens("disk", /* sameIncarnation= */ false, WRITES);
+  }
+
+  @Test
+  void aSecondMarkThatIsDamagedOrCannotBeKeptStopsNothing() throws IOException {
+    reboot();
+    Files.write(MoreFiles.listFiles(markDir).getFirst(), value(1));
+    assertThat(KnownOld.of(open("disk")).isEmpty()).isTrue();
+
+    reboot();
+    markDir = Files.createFile(root.resolve("no-folder"));
+    assertOpens("disk", /* sameIncarnation= */ false, WRITES);
+  }
+
+  @Test
   void withoutSharedMemoryEveryStartIsNewIncarnation() throws IOException {
-    var settings = new RocksStore.Settings(root.resolve("disk"), "a", false, root.resolve("none"));
+    var settings =
+        new RocksStore.Settings(root.resolve("disk"), "a", false, root.resolve("none"), markDir);
     long first = rig.open(settings).incarnation();
 
     assertThat(rig.open(settings).incarnation()).isNotEqualTo(first);
@@ -410,7 +461,7 @@ class RecoveryTest {
 
   @Test
   void folderInUseIsLeftAlone() {
-    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory);
+    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory, markDir);
 
     assertThatExceptionOfType(StoreFailure.class)
         .isThrownBy(() -> RocksStore.open(settings, null, null, null))
@@ -420,7 +471,7 @@ class RecoveryTest {
 
   @Test
   void anotherNodesFolderIsRefused() {
-    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory);
+    var settings = new RocksStore.Settings(root.resolve("disk"), "b", false, sharedMemory, markDir);
 
     assertThatExceptionOfType(StoreFailure.class)
         .isThrownBy(() -> rig.open(settings))
@@ -428,7 +479,8 @@ class RecoveryTest {
   }
 
   private RocksStore open(String disk) throws IOException {
-    return rig.open(new RocksStore.Settings(root.resolve(disk), "a", onlyCopy, sharedMemory));
+    return rig.open(
+        new RocksStore.Settings(root.resolve(disk), "a", onlyCopy, sharedMemory, markDir));
   }
 
   private void assertOpens(String disk, boolean sameIncarnation, int writes) throws IOException {

@@ -21,12 +21,14 @@ class RocksStoreTest extends StoreContract {
   @TempDir(factory = RocksRig.SharedMemory.class)
   private Path sharedMemory;
 
+  @TempDir private Path markDir;
+
   private final RocksRig rig = new RocksRig();
 
   @BeforeEach
   @Override
   void restart() throws IOException {
-    rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ false, sharedMemory));
+    rig.open(new RocksStore.Settings(dataDir, "a", /* onlyCopy= */ false, sharedMemory, markDir));
   }
 
   @AfterEach

@@ -70,6 +70,7 @@ final class Machine {
     launcher.command().addAll(2, MemoryBudget.jvmOptions());
     launcher.environment().put("LD_PRELOAD", run.resolve("faults.so").toString());
     launcher.environment().put("FAULT_SWITCHES", switches.file().toString());
+    launcher.environment().put("FLOTILLA_MARK_DIR", home.resolve("marks").toString());
     launcher.environment().put("FAULT_DISK", disk.folder() + "/");
   }
 

@@ -55,7 +55,8 @@ final class SharedJvm {
     Path sharedMemory = Files.createDirectories(folder.resolve("shm"));
     for (String node : List.of(arguments).subList(1, arguments.length)) {
       Path dataDir = folder.resolve("data").resolve(node);
-      Node.start(folder.resolve(FleetFile.NAME), node, dataDir, sharedMemory);
+      Node.start(
+          folder.resolve(FleetFile.NAME), node, dataDir, sharedMemory, folder.resolve("marks"));
     }
     System.out.println(STARTED);
     System.in.readAllBytes();

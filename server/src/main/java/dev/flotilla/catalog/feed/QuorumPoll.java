@@ -76,7 +76,8 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
 
   /** Whether a replica counts, and can tell where the log ends. */
   public boolean isSure(String replica) {
-    return counts(replica) && !statuses.getOrDefault(replica, FeedStatus.getDefaultInstance()).getKnownOld();
+    return counts(replica)
+        && !statuses.getOrDefault(replica, FeedStatus.getDefaultInstance()).getKnownOld();
   }
 
   /** The end of the best log that can be read. */

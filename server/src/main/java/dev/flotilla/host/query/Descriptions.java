@@ -8,6 +8,7 @@ import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.usage.Billing;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -25,6 +26,11 @@ record Descriptions(String node, ShardLeader leader, HotDatabases hot, Billing b
   }
 
   private CompletableFuture<ObjectInfo> at(Route route) {
+    if (leader.replica().isUnsure() && leader.objects().isBehind(route.getSequence())) {
+      // It cannot tell a create that it has lost from one that was never published.
+      throw Code.UNAVAILABLE.because(
+          "the shard cannot tell of this database until the centre is back");
+    }
     return leader.readLatest(() -> info(leader.state().records.require(route)));
   }
 

@@ -96,6 +96,7 @@ public final class Candidate implements RaftRole {
       VoteReply reply = message.getVoteReply();
       if (reply.getGranted() && reply.getPreVote() == request.getPreVote()) {
         raft.recollection.add(reply.getSightedList());
+        raft.hardState.setUnsure(raft.hardState.isUnsure() || message.getUnsure());
         count(from);
       }
     } else if (message.hasAppend() || message.hasHeartbeat() || message.hasTakeOver()) {

@@ -101,6 +101,7 @@ public final class Follower implements RaftRole {
       onAppend(message.getAppend());
     } else if (message.hasHeartbeat()) {
       follow(from);
+      raft.hardState.setUnsure(message.getUnsure());
       onHeartbeat(message.getHeartbeat());
     } else if (message.hasTakeOver() && raft.isEligible()) {
       Candidate.stand(raft, /* handedOver= */ true);

@@ -2,7 +2,6 @@ package dev.flotilla.raft.core;
 
 import static com.google.common.base.Preconditions.checkState;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import dev.flotilla.raft.log.Entry;
 import dev.flotilla.raft.log.HardState;
@@ -36,8 +35,10 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -54,6 +55,7 @@ public final class Raft {
   public record Node(
       String name,
       long incarnation,
+      IntSupplier level,
       IntConsumer outdateEarlierDisks,
       Tuning tuning,
       RandomGenerator random,
@@ -66,6 +68,8 @@ public final class Raft {
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 
   public static final int FORMAT = 2;
+
+  private static final int UNSURE_LEVEL = 6;
 
   private static final Logger LOG = LoggerFactory.getLogger(Raft.class);
 
@@ -585,7 +589,10 @@ public final class Raft {
         .setShard(shard)
         .setTerm(term())
         .setLife(life())
-        .setStateless(condition == Condition.ABSENT);
+        .setStateless(condition == Condition.ABSENT)
+        .setUnsure(
+            hardState.isUnsure()
+                || (role instanceof Recovering && node.level().getAsInt() >= UNSURE_LEVEL));
   }
 
   void send(String to, RaftMessage.Builder message) {

@@ -13,6 +13,9 @@ import java.util.Set;
  * <p>A leader can lack a committed entry only if one of those who elected it has lost that entry,
  * and so has started since. Such a voter first asks the witnesses, and sends their word with its
  * vote. It does not wait long for a witness, since no query may depend on one.
+ *
+ * <p>A witness on one of the shard's own members goes back with that member's disk. So where that
+ * may have happened to two, as after a power cut, they wait longer for one outside the shard.
  */
 public final class Recollection {
   private final Set<Stamp> sighted = new LinkedHashSet<>();
@@ -20,15 +23,18 @@ public final class Recollection {
   private final Set<String> tried = new HashSet<>();
   private boolean isAsking;
   private int patienceTicks;
+  private int outsiderTicks;
 
   public void begin() {
     isAsking = true;
     patienceTicks = Timing.WITNESS_TICKS;
+    outsiderTicks = Timing.OUTSIDER_TICKS;
   }
 
   /** The shard has a leader or a new history, which the witnesses' own polls will check. */
   void end() {
     isAsking = false;
+    outsiderTicks = 0;
     stopWaiting();
   }
 
@@ -38,6 +44,7 @@ public final class Recollection {
 
   public void tick() {
     patienceTicks = Math.max(0, patienceTicks - 1);
+    outsiderTicks = Math.max(0, outsiderTicks - 1);
   }
 
   public boolean hasAnswerOf(String witness) {
@@ -55,6 +62,14 @@ public final class Recollection {
     if (tried.containsAll(witnesses)) {
       stopWaiting();
     }
+  }
+
+  public void stopWaitingForOutsider() {
+    outsiderTicks = 0;
+  }
+
+  boolean awaitsOutsider() {
+    return outsiderTicks > 0;
   }
 
   void stopWaiting() {

@@ -12,9 +12,9 @@ import java.util.Set;
  * What a replica must hear after a restart, although its machine's mark vouches for its disk.
  *
  * <p>Its node may have run on another machine meanwhile, and taken part in an override there. With
- * the one member that an override can do without, it would take the old era up again. So it gives no
- * vote, acknowledgement or testimony until it has heard from every other voter, one of which would
- * know of the override, or else from the catalog.
+ * the one member that an override can do without, it would take the old era up again. So it gives
+ * no vote, acknowledgement or testimony until it has heard from every other voter, one of which
+ * would know of the override, or else from the catalog.
  */
 final class RestartCheck {
   private static final int PROBE_TICKS = 2;
@@ -70,7 +70,10 @@ final class RestartCheck {
     if (Memberships.isNewer(settled, raft.log.committedMembership())) {
       raft.onMembersTold(
           "",
-          MemberStatus.newBuilder().setCommitted(settled).putAllLives(settled.getLivesMap()).build());
+          MemberStatus.newBuilder()
+              .setCommitted(settled)
+              .putAllLives(settled.getLivesMap())
+              .build());
     }
   }
 

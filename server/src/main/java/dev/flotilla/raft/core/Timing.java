@@ -88,6 +88,9 @@ public final class Timing {
   /** A voter that has started waits this long at most for the witnesses. */
   static final int WITNESS_TICKS = 10;
 
+  /** If two voters may have lost their disks, they wait this long for a witness that is booting. */
+  static final int OUTSIDER_TICKS = 100;
+
   /** A backup that is in order has an entry after this long. Nothing waits longer for one. */
   public static final int BACKUP_TICKS = 100;
 

@@ -350,6 +350,11 @@ public final class Member implements Replica {
     raft.avoidLeading();
   }
 
+  @Override
+  public boolean isUnsure() {
+    return raft.hardState.isUnsure();
+  }
+
   public boolean isAdrift() {
     return raft.isLongLeaderless() && !(raft.role() instanceof NonMember);
   }

@@ -18,6 +18,13 @@ public interface Replica {
   /** True from {@link StateMachine#onLeading} until {@link StateMachine#onDeposed}. */
   boolean isLeading();
 
+  /**
+   * Whether most of the shard's disks may have gone back unseen, as after a power cut, so that it
+   * may have committed entries that it now lacks. That lasts until a sequencer has checked its
+   * leader.
+   */
+  boolean isUnsure();
+
   /** It rises whenever an override or a restore may have cost the log committed entries. */
   long era();
 

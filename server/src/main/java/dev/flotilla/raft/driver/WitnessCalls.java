@@ -4,6 +4,8 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.core.NonMember;
+import dev.flotilla.raft.core.Recollection;
+import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.transport.Caller;
@@ -40,7 +42,7 @@ public final class WitnessCalls {
             .toList();
     for (Member member : asking) {
       member.raft.recollection.tick();
-      member.raft.recollection.stopWaitingIfTried(witnesses.names());
+      reviewWaits(member);
     }
     for (String witness : witnesses.names()) {
       List<Member> unanswered =
@@ -60,7 +62,7 @@ public final class WitnessCalls {
         loop,
         caller.call(witness, ReplicaCalls.RECALL_SIGHTINGS, query, TIMEOUT),
         answer -> {
-          answer.getSightingsList().forEach(this::tell);
+          answer.getSightingsList().forEach(sighting -> tell(witness, sighting));
           onEnded(witness, askers, /* wasAnswered= */ true);
           busy.remove(witness);
         },
@@ -70,10 +72,13 @@ public final class WitnessCalls {
         });
   }
 
-  private void tell(Sighting sighting) {
+  private void tell(String witness, Sighting sighting) {
     Member member = members.get(sighting.getShard());
     if (member != null) {
       member.raft.onSighted(sighting.getStamp());
+      if (sighting.getStamp().hasPosition() && !isMember(witness, member)) {
+        member.raft.recollection.stopWaitingForOutsider();
+      }
       member.settle();
     }
   }
@@ -81,7 +86,21 @@ public final class WitnessCalls {
   private void onEnded(String witness, List<Member> askers, boolean wasAnswered) {
     for (Member member : askers) {
       member.raft.recollection.onCallEnded(witness, wasAnswered);
-      member.raft.recollection.stopWaitingIfTried(witnesses.names());
+      reviewWaits(member);
     }
+  }
+
+  /** Nothing waits for the centre. */
+  private void reviewWaits(Member member) {
+    Recollection recollection = member.raft.recollection;
+    recollection.stopWaitingIfTried(witnesses.names());
+    if (witnesses.outsideCentre().stream()
+        .allMatch(it -> isMember(it, member) || recollection.hasAnswerOf(it))) {
+      recollection.stopWaitingForOutsider();
+    }
+  }
+
+  private static boolean isMember(String witness, Member member) {
+    return Memberships.includes(member.raft.log.membership(), witness);
   }
 }

@@ -19,6 +19,7 @@ public final class HardState {
   private String vote;
   private Position floor;
   private boolean knownOld;
+  private boolean unsure;
   private @Nullable Halt halt;
   private boolean unsaved;
 
@@ -29,6 +30,7 @@ public final class HardState {
     this.vote = record.getVote();
     this.floor = record.getFloor();
     this.knownOld = record.getKnownOld();
+    this.unsure = record.getUnsure();
     this.halt = record.hasHalt() ? record.getHalt() : null;
   }
 
@@ -60,6 +62,20 @@ public final class HardState {
    */
   public boolean mayVouch() {
     return !isBlank() && !isKnownOld();
+  }
+
+  /**
+   * Two voters have recovered on each other's word, so both disks may have gone back unseen, and no
+   * sequencer has checked the shard since. The doubt goes with votes to the leader, and with its
+   * heartbeats to all members.
+   */
+  public boolean isUnsure() {
+    return unsure;
+  }
+
+  public void setUnsure(boolean isUnsure) {
+    unsaved |= unsure != isUnsure;
+    unsure = isUnsure;
   }
 
   public long incarnation() {
@@ -153,6 +169,7 @@ public final class HardState {
         .setVote(vote)
         .setFloor(floor)
         .setKnownOld(knownOld)
+        .setUnsure(unsure)
         .putAllLives(lives.save());
   }
 }

@@ -6,6 +6,7 @@ import dev.flotilla.raft.log.Entries;
 import dev.flotilla.raft.log.Log;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.raft.log.RaftKeys;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
@@ -75,6 +76,8 @@ final class RaftTest {
   void votesOnceInATermAlsoAcrossARestart() {
     assertThat(votesFor("b", 2, Positions.of(1, 1))).isTrue();
     start(1);
+    tick();
+    tick(); // The catalog has answered.
     assertThat(votesFor("c", 2, Positions.of(1, 1))).isFalse();
     assertThat(votesFor("b", 2, Positions.of(1, 1))).isTrue();
     assertThat(votesFor("c", 3, Positions.of(1, 1))).isTrue();
@@ -204,6 +207,7 @@ final class RaftTest {
         new Raft.Node(
             "a",
             incarnation,
+            Release.THIS::newestLevel,
             _ -> {},
             Tuning.DEFAULT,
             new SplittableRandom(1),

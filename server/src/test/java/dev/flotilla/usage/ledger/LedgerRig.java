@@ -234,6 +234,11 @@ public final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
+  public boolean isUnsure() {
+    return false;
+  }
+
+  @Override
   public boolean isLeading() {
     return true;
   }

@@ -11,6 +11,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.raft.core.Tuning;
+import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.World;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,7 +42,17 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
   }
 
   Fleet boot(long seed, Set<String> joiners, Limits limits) {
-    Fleet fleet = switchOn(seed, joiners, limits);
+    return awaitFounding(switchOn(seed, joiners, limits));
+  }
+
+  /** The same, on nodes that run only the levels of another release. */
+  Fleet bootAs(long seed, Release release) {
+    Fleet fleet = switchOn(seed, Set.of(), Limits.DEFAULT);
+    fleet.world().machines().forEach(it -> it.restartAs(release));
+    return awaitFounding(fleet);
+  }
+
+  private static Fleet awaitFounding(Fleet fleet) {
     World world = fleet.world();
     Duration step = Duration.ofSeconds(2);
     for (int i = 0; new Health(world, fleet.reports()).ailment().isPresent(); i++) {

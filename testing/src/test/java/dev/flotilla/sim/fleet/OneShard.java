@@ -22,8 +22,10 @@ import java.util.stream.Stream;
  * another site. The fleet has enough sites for the catalog to do without those three.
  */
 final class OneShard implements AutoCloseable {
-  final Fleet fleet = new Globe(1, 7, 1).boot(1);
-  final World world = fleet.world();
+  static final Globe GLOBE = new Globe(1, 7, 1);
+
+  final Fleet fleet;
+  final World world;
   final int number;
   final Machine a;
   final Machine b;
@@ -33,6 +35,12 @@ final class OneShard implements AutoCloseable {
   private final Database database;
 
   OneShard() {
+    this(GLOBE.boot(1));
+  }
+
+  OneShard(Fleet fleet) {
+    this.fleet = fleet;
+    this.world = fleet.world();
     Edge edge = fleet.edge(fleet.edges().getFirst());
     Deadline now = new Deadline(edge.context().loop());
     Account made =

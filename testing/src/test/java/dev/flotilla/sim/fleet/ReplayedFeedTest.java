@@ -37,6 +37,8 @@ class ReplayedFeedTest {
   private final World world = fleet.world();
   private final List<Machine> hosts =
       Stream.of("site-1-a", "site-2-a", "site-3-a").map(world::machine).toList();
+  private final List<Machine> centre =
+      Stream.of("control-1", "control-2").map(world::machine).toList();
   private final Claims.Api account = createAccount();
   private final Database source =
       world.await(NewDatabases.create(edge(), account, NewDatabases.empty("source")));
@@ -75,13 +77,58 @@ class ReplayedFeedTest {
 
   /** No witness is in reach, and no routing replica knows that the shard had the create. */
   @Test
-  @ExpectedToFail("a write to it")
   void norIsOneFromTheLastMoment() {
+    Database written = createAndWrite();
+    world.runFor(ofMillis(20));
+
+    setBackAndOverride(HeartbeatReply.class, written);
+
+    assertLost(written);
+  }
+
+  @Test
+  void norIsOneAfterWhichTheCentreLosesPowerToo() {
+    world.network().dropIf(it -> it.body() instanceof HostPoll poll && poll.getSightingsOnly());
+    Database written = createAndWrite();
+    world.runFor(ofMillis(30));
+
+    centre.forEach(Machine::powerLoss);
+    setBack();
+    world.runFor(ofSeconds(10));
+    centre.forEach(Machine::restart);
+    world.network().dropIf(_ -> false);
+    world.runFor(ofSeconds(15));
+
+    assertThat(world.awaitFailure(Demand.write(edge(), written)))
+        .hasMessageContaining("has lost confirmed writes");
+  }
+
+  /** The shard's answer is lost too, so all is as after a power cut just before the delivery. */
+  @Test
+  @ExpectedToFail("a write to it")
+  void norIsOneThatNotEvenTheSequencerHasSeenCommitted() {
     Database written = createAndWrite();
 
     setBackAndOverride(HeartbeatReply.class, written);
 
     assertLost(written);
+  }
+
+  @Test
+  void aCreateThatAPowerCutHeldUpIsMadeOnceTheCentreIsBack() {
+    world.network().dropIf(it -> FEEDS.contains(it.body().getClass()));
+    world.awaitFailure(NewDatabases.create(edge(), account, NewDatabases.empty("app")));
+    world.machines().forEach(Machine::powerLoss);
+    world.network().dropIf(_ -> false);
+    hosts.forEach(Machine::restart);
+    world.runFor(ofSeconds(5));
+    world.await(Demand.write(edge(), source));
+
+    centre.forEach(Machine::restart);
+    fleet.awaitHealth();
+
+    assertNameIsTaken();
+    world.await(NewDatabases.delete(edge(), account, "app", ""));
   }
 
   @ParameterizedTest
