@@ -3,7 +3,7 @@
 - **Promise:** a repeat gets the first request's answer
 - **State:** fixed
 - **Test:** `KeysInTransactionsTest.butASecondRunThatWasShownOtherAnswersGets409`, and "give 409 to a keyed transaction…" in `e2e/src/api/streams.ts`
-- **Cost:** Each answer within a transaction is hashed. A second run of most transactions that insert gets 409 in place of the first answer.
+- **Cost:** Each answer within a transaction is hashed on the loop, which took 0.4 to 0.7 µs for one row, and 13 to 17 ms for 10 MB. A second run of most transactions that insert gets 409 in place of the first answer.
 
 **Found by** a review of the manual. The second run's `INSERT` answers with rowid 2, its `COMMIT` gets the first answer, and the row has rowid 1.
 
