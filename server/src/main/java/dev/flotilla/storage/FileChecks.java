@@ -22,7 +22,7 @@ public final class FileChecks {
   }
 
   /** False only if the file is known to be gone. */
-  static boolean mayExist(Path path) {
+  public static boolean mayExist(Path path) {
     try {
       return exists(path);
     } catch (IOException unknown) {

@@ -10,9 +10,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * A store's notes that its {@link Mark} showed it to lack writes that the node had synced, of all
- * shards or of some. The mark shows that at one start only, so a note stays until its reader has
- * stored what follows from it.
+ * A store's notes that its {@link dev.flotilla.storage.log.Mark} showed it to lack writes that the
+ * node had synced, of all shards or of some. The mark shows that at one start only, so a note stays
+ * until its reader has stored what follows from it.
  *
  * <p>Each start's note has its own key, since the log that is replayed after it may clear an
  * earlier one.
@@ -27,11 +27,11 @@ public final class KnownOld {
 
   private KnownOld() {}
 
-  static void note(Tables tables, long incarnation) {
+  public static void note(Tables tables, long incarnation) {
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
-  static void note(Tables tables, long incarnation, Set<Integer> shards) {
+  public static void note(Tables tables, long incarnation, Set<Integer> shards) {
     ByteBuffer value = ByteBuffer.allocate(shards.size() * Integer.BYTES);
     shards.forEach(value::putInt);
     tables.write(new Batch().put(Space.STORE, key(PREFIX, incarnation), value.array()));

@@ -11,7 +11,7 @@ import java.nio.file.Path;
  * from before levels read that as the format. From 3 on, the names are only empty files.
  */
 public final class LevelMark {
-  static final String PREFIX = "store-v";
+  public static final String PREFIX = "store-v";
 
   private LevelMark() {}
 
@@ -19,7 +19,7 @@ public final class LevelMark {
    * The level at which {@code release} starts in the folder. Every release reads all older formats,
    * so an older folder starts at its oldest level, as an empty one does.
    */
-  static int read(Path dataDir, Release release) throws IOException {
+  public static int read(Path dataDir, Release release) throws IOException {
     int marked = highest(dataDir);
     if (marked > release.newestLevel()) {
       throw new StoreFailure(
@@ -35,7 +35,7 @@ public final class LevelMark {
     return 0 < marked && marked < release.oldestLevel();
   }
 
-  static void write(Path dataDir, int level) throws IOException {
+  public static void write(Path dataDir, int level) throws IOException {
     Files.write(dataDir.resolve(PREFIX + level), new byte[0]);
     PrivateFiles.syncFolder(dataDir);
   }

@@ -18,7 +18,7 @@ public enum Space {
   QUARANTINE;
 
   @SuppressWarnings("EnumOrdinal")
-  byte code() {
+  public byte code() {
     return (byte) ordinal();
   }
 }

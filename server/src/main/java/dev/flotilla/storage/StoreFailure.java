@@ -6,12 +6,12 @@ import org.jspecify.annotations.Nullable;
 public final class StoreFailure extends RuntimeException {
   private final boolean healedByRestart;
 
-  StoreFailure(String message, @Nullable Throwable cause, boolean healedByRestart) {
+  public StoreFailure(String message, @Nullable Throwable cause, boolean healedByRestart) {
     super(message, cause);
     this.healedByRestart = healedByRestart;
   }
 
-  StoreFailure(String message) {
+  public StoreFailure(String message) {
     this(message, null, false);
   }
 

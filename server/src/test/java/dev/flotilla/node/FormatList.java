@@ -32,7 +32,7 @@ final class FormatList {
   /** These lay bytes out by hand, so all their numbers count. */
   private static final Set<String> CODECS =
       Set.of(
-          "storage.Frame",
+          "storage.log.Frame",
           "pages.CommitEntry",
           "pages.PageCodec",
           "pages.PagePatch",

@@ -2,10 +2,10 @@ package dev.flotilla.sim;
 
 import com.google.common.primitives.Longs;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.SegmentFiles;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.Tables;
+import dev.flotilla.storage.log.SegmentFiles;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
-import dev.flotilla.storage.LoggedStore;
 import dev.flotilla.storage.Space;
+import dev.flotilla.storage.log.LoggedStore;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;

@@ -30,17 +30,17 @@ class MemoryStoreTest extends StoreContract {
   }
 
   @Override
-  Store store() {
+  protected Store store() {
     return world.context("a").store();
   }
 
   @Override
-  void onLoop(Supplier<CompletableFuture<Void>> work) {
+  protected void onLoop(Supplier<CompletableFuture<Void>> work) {
     world.await(work.get());
   }
 
   @Override
-  void restart() {
+  protected void restart() {
     world.machine("a").crash();
     world.machine("a").restart();
   }

@@ -15,16 +15,16 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 /** What every store promises. Keys and values are written here in hexadecimal. */
-abstract class StoreContract {
+public abstract class StoreContract {
   private static final HexFormat HEX = HexFormat.of();
 
-  abstract Store store();
+  protected abstract Store store();
 
   /** Runs {@code work} on the store's loop, and waits for its future. */
-  abstract void onLoop(Supplier<CompletableFuture<Void>> work);
+  protected abstract void onLoop(Supplier<CompletableFuture<Void>> work);
 
   /** Ends the process once all is synced, and starts another on the same disk. */
-  abstract void restart() throws Exception;
+  protected abstract void restart() throws Exception;
 
   @Test
   void changesApplyInOrderAndSpacesAreSeparate() {

@@ -7,7 +7,7 @@ import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
-import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.storage.rocks.ScratchStore;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;

@@ -11,7 +11,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.PrivateFiles;
-import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.storage.rocks.ScratchStore;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;

@@ -10,7 +10,7 @@ import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
-import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.storage.rocks.ScratchStore;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;

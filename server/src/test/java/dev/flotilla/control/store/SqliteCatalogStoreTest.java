@@ -3,7 +3,7 @@ package dev.flotilla.control.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.flotilla.storage.RocksRig;
+import dev.flotilla.storage.rocks.RocksRig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -137,16 +137,16 @@ enum PlantedBug {
       "host/region/LeaseWait", "multipliedBy(5).dividedBy(4)", "dividedBy(10)"),
   RESTART_FORGETS_VOTE_HOLD(
       "raft/core/Raft", "this.votesHeldUntil = now + Timing.VOTE_HOLD_NANOS;", ""),
-  LOG_IS_CUT_BEFORE_THE_FLUSH("storage/Checkpointer", "parts.tables().flush();", ""),
+  LOG_IS_CUT_BEFORE_THE_FLUSH("storage/log/Checkpointer", "parts.tables().flush();", ""),
   LOG_IS_CUT_ABOVE_NEEDED_ENTRIES(
       "raft/driver/Checkpoints", "return oldest;", "return Long.MAX_VALUE;"),
   TABLES_RUN_AHEAD_OF_THE_LOG(
-      "storage/Checkpointer",
+      "storage/log/Checkpointer",
       "Futures.on( parts.loop(), log.syncUnhurried(), _ -> onSynced(new Frozen(layer, checkpoint,"
           + " flush)));",
       "onSynced(new Frozen(layer, checkpoint, flush));"),
   STALE_FRAME_IS_REPLAYED(
-      "storage/LogRecovery",
+      "storage/log/LogRecovery",
       "if (!belongsAt(position, header)",
       "if (header.logId() != checkpoint.logId()"),
   CHECKPOINT_MISSES_STATE_IN_MEMORY(
