@@ -55,3 +55,9 @@ A token for tables cannot have the keys off, since it could then orphan rows tha
 - A script that ends with a `COMMIT` passes for a dump. If its author meant the `PRAGMA` to last, a later `DELETE` cascades, as on any new connection. A later `DROP` is refused.
 - A client that closes its stream in a later HTTP request is taken to know that it has done so.
 - The second rule does not watch temporary tables.
+
+## Two holes in the rule for a DROP
+
+A tester found both. The check excused the first table that a `DROP` may write, as the one that goes. That table does not go if a trigger's `FAIL` stops the `DROP`
+in autocommit, which commits the rows deleted so far. It is not the dropped table at all if that one is temporary. Now a table is excused only if the statement edits
+the main schema and has finished, which its own commit shows by a new version of the schema.

@@ -93,6 +93,30 @@ final class DroppedParentsTest extends SessionFixture {
   }
 
   @Test
+  void norDoesOneThatHasChangedOnlyItsOwnTable() {
+    connect("DROP TABLE child; INSERT INTO parent VALUES (3, 2), (4, NULL), (5, 4)");
+    connect("CREATE TRIGGER t AFTER DELETE ON parent BEGIN SELECT RAISE(FAIL, 'no'); END");
+
+    assertThat(connect().error("DROP TABLE parent")).startsWith("SQLITE_CONSTRAINT");
+    assertThat(connect().query("SELECT count(*) FROM parent")).isEqualTo("5");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE p", "BEGIN; DROP TABLE p; COMMIT"})
+  void aTemporaryParentChangesNoStoredTable(String drop) {
+    String script =
+        """
+        CREATE TEMP TABLE p (id INTEGER PRIMARY KEY); INSERT INTO p VALUES (1);
+        CREATE TEMP TABLE c (p REFERENCES p ON DELETE CASCADE); INSERT INTO c VALUES (1);
+        CREATE TEMP TRIGGER t AFTER DELETE ON c BEGIN DELETE FROM child WHERE parent = old.p; END;
+        """;
+
+    assertThat(resultOf(Requests.sequence(script + drop)).getError().getMessage())
+        .contains("a temporary table", "rows of child");
+    assertThat(connect().query("SELECT * FROM child")).isEqualTo("1");
+  }
+
+  @Test
   void oneThatSqliteHasUndoneLeavesItsTransactionOpen() {
     connect("CREATE TABLE strict (x REFERENCES parent); INSERT INTO strict VALUES (2)");
     Client client = connect("BEGIN; INSERT INTO other VALUES (7)");

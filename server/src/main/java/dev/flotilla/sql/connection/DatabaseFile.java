@@ -336,7 +336,8 @@ final class DatabaseFile implements VfsFile {
             .anyMatch(schema::isRemembered);
   }
 
-  private boolean changesSettings() {
+  /** Whether the staged header has other settings, among them the schema's version. */
+  boolean changesSettings() {
     return backing.pageCount() == 0 || !Header.sameSettings(backing.header(), header());
   }
 

@@ -337,6 +337,11 @@ public final class Runner {
     execution.checkCommitWith(check);
   }
 
+  /** For such a check: whether the commit has a change of the main database's definitions. */
+  public boolean isCommittingDefinition() {
+    return file.changesSettings();
+  }
+
   /** Tests what the started statement opens, which costs several compilations. No PRAGMA passes. */
   public boolean testPlanOfStarted(Predicate<Footprint> test) {
     Prepared prepared = started();

@@ -6,14 +6,15 @@ import com.google.common.base.Ascii;
 import dev.flotilla.sql.connection.Prepared;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
-import dev.flotilla.sql.sandbox.WrittenTables;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.sqlite.Footprint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DroppedParents {
   private boolean isUndoing;
-  private @Nullable WrittenTables writtenByDrop;
+  private @Nullable Traits drop;
 
   /** The tables that a DROP has changed, each with the dropped table. Names are in lower case. */
   private final Map<String, String> changed = new LinkedHashMap<>();
@@ -34,12 +35,12 @@ final class DroppedParents {
   void onStarted(Runner runner) {
     Prepared started = runner.started();
     isUndoing = started.kind().rollsBack();
-    writtenByDrop = null;
+    drop = null;
     if (!runner.inTransaction()) {
       changed.clear();
     }
     if (started.kind() == Kind.DROP) {
-      writtenByDrop = started.traits().writtenTables();
+      drop = started.traits();
       runner.checkCommitOfStarted(() -> beforeOwnCommit(runner));
     } else if (!changed.isEmpty() && !isUndoing && wouldKeepChanges(runner, started)) {
       SqlFailure failure = refusal();
@@ -55,27 +56,32 @@ final class DroppedParents {
       // No savepoint can be younger than the changes.
       changed.clear();
     }
-    noteDrop(runner);
+    noteDrop(runner, /* isDone= */ true);
   }
 
+  /** A trigger's {@code FAIL} stops a DROP halfway, and still commits. */
   private void beforeOwnCommit(Runner runner) {
-    noteDrop(runner);
+    noteDrop(runner, runner.isCommittingDefinition());
     if (!changed.isEmpty()) {
       throw refusal();
     }
   }
 
-  private void noteDrop(Runner runner) {
-    if (writtenByDrop == null || writtenByDrop.names().isEmpty()) {
+  private void noteDrop(Runner runner, boolean isDone) {
+    if (drop == null || drop.writtenTables().names().isEmpty()) {
       return;
     }
-    String dropped = Ascii.toLowerCase(writtenByDrop.names().iterator().next());
-    for (String table : writtenByDrop.names()) {
+    Set<String> written = drop.writtenTables().names();
+    boolean isStored = drop.editsMainSchema();
+    String dropped = isStored ? Ascii.toLowerCase(written.iterator().next()) : "a temporary table";
+    for (String table : written) {
       if (runner.hasDropChanged(table)) {
         changed.putIfAbsent(Ascii.toLowerCase(table), dropped);
       }
     }
-    changed.remove(dropped);
+    if (isStored && isDone) {
+      changed.remove(dropped);
+    }
   }
 
   /** Whether the statement may commit a changed table, or write, rename or read one. */

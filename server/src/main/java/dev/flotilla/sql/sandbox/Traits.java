@@ -147,6 +147,10 @@ public final class Traits {
     return makesLikeExact;
   }
 
+  public boolean editsMainSchema() {
+    return editsMainSchema;
+  }
+
   public boolean usesVirtualTable() {
     return usesVirtualTable;
   }
