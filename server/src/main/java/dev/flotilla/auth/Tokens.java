@@ -65,6 +65,10 @@ public final class Tokens {
       return claims;
     }
 
+    public boolean hasExpired() {
+      return wallMillis.getAsLong() / 1000 >= expiresAtSeconds;
+    }
+
     /** Throws {@code UNAUTHORIZED} if it has expired. Call it for each use. */
     public Verified checkCurrent() {
       long nowSeconds = wallMillis.getAsLong() / 1000;

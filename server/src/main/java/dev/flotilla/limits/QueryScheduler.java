@@ -101,7 +101,6 @@ public final class QueryScheduler {
   private int longest;
   private int spreadReads;
   private boolean inTurn;
-  private boolean isServingBacklog;
   private long turnStartNanos;
   private long yieldedNanos;
   private long crowdedNanos;
@@ -133,9 +132,9 @@ public final class QueryScheduler {
     return waiting.size() < 2 * CROWD || admits(entry.tenant());
   }
 
-  /** Whether many more of its database's queries wait behind the one that is being started. */
-  public boolean isServingBacklog() {
-    return isServingBacklog;
+  /** Whether many queries of the entry's database are waiting. */
+  public boolean hasBacklog(Entry entry) {
+    return waiting.size() >= BACKLOG && waiting.asideOf(entry.tenant()) >= BACKLOG;
   }
 
   /** Throws {@code OVERLOADED} if new databases must give way. See {@link WarmUp}. */
@@ -248,11 +247,8 @@ public final class QueryScheduler {
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);
     } else {
-      isServingBacklog =
-          waiting.size() >= BACKLOG && waiting.asideOf(next.entry.tenant()) >= BACKLOG;
       count(next.entry);
       next.entry.run();
-      isServingBacklog = false;
     }
   }
 }

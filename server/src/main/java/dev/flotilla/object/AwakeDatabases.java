@@ -36,7 +36,7 @@ public final class AwakeDatabases {
   private final SequencedSet<DatabaseObject> awake = new LinkedHashSet<>();
 
   /** For other threads. A database that is moving serves on one shard at a time. */
-  private final Map<String, OpenDatabase> byId = new ConcurrentHashMap<>();
+  private final Map<String, StoredView.Source> byId = new ConcurrentHashMap<>();
 
   /** That of the SQLite that they run on. */
   public final Supplier<WriterMark> writerMark;
@@ -85,7 +85,7 @@ public final class AwakeDatabases {
     makeRoom();
     DatabaseObject object = new DatabaseObject(node, shard, database, reader, volume, onGone);
     awake.addLast(object);
-    byId.put(object.database.id(), object.database);
+    byId.put(object.database.id(), object.source);
     node.resources().countPages(object.database);
     woken.increment();
     return object;
@@ -103,16 +103,10 @@ public final class AwakeDatabases {
     return node.requests();
   }
 
-  /** Null unless the database is awake here, on its shard's only voter. For any thread. */
-  public @Nullable DatabaseView viewIfAlone(String id) {
-    OpenDatabase database = byId.get(id);
-    return database != null && database.shard.leadsAlone() ? new StoredView(database) : null;
-  }
-
-  /** Whether that still holds. For any thread. */
-  public boolean isAlone(String id) {
-    OpenDatabase database = byId.get(id);
-    return database != null && database.shard.leadsAlone();
+  /** Null unless the database is awake here, with its schema loaded. For any thread. */
+  public @Nullable ReadSource findWarm(String id) {
+    StoredView.Source source = byId.get(id);
+    return source != null && source.database().pages.stored().schema.isKnown() ? source : null;
   }
 
   /** A content id that no version on this node has had. For any thread. */
@@ -123,7 +117,7 @@ public final class AwakeDatabases {
   private void onStopped(DatabaseObject object) {
     node.resources().countPages(object.database);
     awake.remove(object);
-    byId.remove(object.database.id(), object.database);
+    byId.remove(object.database.id(), object.source);
   }
 
   private void makeRoom() {

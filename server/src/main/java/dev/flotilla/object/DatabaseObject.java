@@ -38,6 +38,7 @@ public final class DatabaseObject {
   private final Node node;
   private final Consumer<DatabaseObject> onGone;
   final OpenDatabase database;
+  final StoredView.Source source;
   private final Engine engine;
   private final CommitStage stage;
   private final CommitLog log;
@@ -60,6 +61,7 @@ public final class DatabaseObject {
     this.onGone = onGone;
     this.database =
         new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
+    this.source = new StoredView.Source(database);
     this.engine = new Engine(node.resources, node.requests, database, events);
     this.log = new CommitLog(node.resources.context.background(), database, events);
     WritePace pace = new WritePace(node.resources.loop, engine.waiting());
@@ -97,6 +99,15 @@ public final class DatabaseObject {
   /** Its last stored version. For any thread. */
   public DatabaseView view() {
     return new StoredView(database);
+  }
+
+  public ReadSource readSource() {
+    return source;
+  }
+
+  /** Tells the lone reads, which may be on other loops. */
+  public void setGateShut(boolean isShut) {
+    database.isGateShut = isShut;
   }
 
   /** Ask it while the commit of that version is being applied. */

@@ -36,7 +36,7 @@ public interface DatabaseView extends SqlThread.Subject {
   /** Whether its pages stay in memory for as long as it is held, so that a long read can use it. */
   boolean keepsPages();
 
-  /** False once this node knows of a delete, a move or a new leader. Ask it after the read. */
+  /** False after a delete or a change of leader here, or at a shut gate. Ask it after the read. */
   boolean isServing();
 
   /** Where its reads are billed. */

@@ -95,11 +95,12 @@ final class Engine {
         && (stored.schema.isKnown() || node.peek.looksLikeRead(requests));
   }
 
-  /** Gives a request its next turn. */
+  /** Gives a request its next turn. A lone read that was passed on has had its brief one. */
   void run(Request request) {
     if (request.job == null
         && request.isRestartable()
         && !request.started
+        && !StoredView.wasTried(request.call, database)
         && mayBeBrief(request.requests)) {
       runOnLoop(request);
     } else {

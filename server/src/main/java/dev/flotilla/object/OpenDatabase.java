@@ -33,6 +33,9 @@ final class OpenDatabase implements SqlThread.Subject {
   /** Why the object has ended. It is set before anyone hears of that delete, move or new leader. */
   volatile @Nullable Failure stopped;
 
+  /** A move or a restore holds its gate, so even a lone read that has passed there must not end. */
+  volatile boolean isGateShut;
+
   OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
     this.account = record.getAccount();
     this.tenant = new Tenant(account, record.getRoute().getId());

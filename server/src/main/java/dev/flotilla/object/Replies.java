@@ -135,13 +135,14 @@ final class Replies {
   }
 
   /**
-   * A turn that committed has shown that this node led until then, and a follower that sent the
-   * request may have shown that it led after the client asked. Any other turn may have missed a new
-   * leader's write, so a quorum is asked now.
+   * A turn that committed has shown that this node led until then, and a lone read's barrier, or a
+   * follower that sent the request, may have shown that it led after the client asked. Any other
+   * turn may have missed a new leader's write, so a quorum is asked now.
    */
   private void confirm(Request request) {
     if (request.committedInLastTurn()
         || request.job != null
+        || StoredView.wasTried(request.call, database)
         || database.shard.leadsAlone()
         || database.shard.isConfirmedBy(request.call)) {
       answer(request);

@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.pages.Header;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Database;
@@ -10,12 +11,30 @@ import java.util.List;
 
 /** The last version that a leader's object has stored. */
 final class StoredView implements DatabaseView {
+  /** An object's stored versions. */
+  record Source(OpenDatabase database) implements ReadSource {
+    @Override
+    public DatabaseView latest() {
+      return new StoredView(database);
+    }
+
+    @Override
+    public boolean leadsAlone() {
+      return database.shard.leadsAlone();
+    }
+  }
+
   private final OpenDatabase database;
   private final Version version;
 
   StoredView(OpenDatabase database) {
     this.database = database;
     this.version = database.pages.stored();
+  }
+
+  /** Whether the call is a lone read that has passed its barrier for this object. */
+  static boolean wasTried(QueryCall call, OpenDatabase database) {
+    return call.triedOn instanceof Source source && source.database == database;
   }
 
   @Override
@@ -65,7 +84,7 @@ final class StoredView implements DatabaseView {
 
   @Override
   public boolean isServing() {
-    return database.stopped == null;
+    return database.stopped == null && !database.isGateShut;
   }
 
   @Override

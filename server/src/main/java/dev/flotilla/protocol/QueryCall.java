@@ -24,27 +24,18 @@ public abstract class QueryCall {
     void handle(QueryCall call);
   }
 
-  /**
-   * A host's reads, as one loop sees them. False means that nothing has happened, and that the call
-   * must go to its shard's leader.
-   */
+  /** A host's lone reads, as one loop sees them. */
   public interface Reader {
     /** That of a node which is no host. */
-    Reader NONE = new Reader() {};
-
-    /** Answers a short read at once, if this host is the only voter of its shard. */
-    default boolean tryAlone(QueryCall call) {
-      return false;
-    }
+    Reader NONE = _ -> false;
 
     /**
-     * Takes a read of a hot database, whoever leads it. The call ends later, on the caller's loop.
-     * If it fails it has done nothing, and must go to the leader. The read takes its turn in the
-     * scheduler once it is confirmed, so it should not wait for one before this.
+     * False if nothing has happened, and the call must go to its leader's object. A call that is
+     * taken ends on the caller's loop, perhaps at once: it succeeds, is refused for overload, or is
+     * {@linkplain #passOn passed on}. It gets its turn in the scheduler after its barrier, so it
+     * should not wait for one before this.
      */
-    default boolean trySpread(QueryCall call) {
-      return false;
-    }
+    boolean tryRead(QueryCall call);
   }
 
   public Route route = Route.getDefaultInstance();
@@ -65,8 +56,14 @@ public abstract class QueryCall {
   public boolean isClientInDoubt;
   public Testimony testimony = Testimony.getDefaultInstance();
 
-  /** Whether many of its database's queries were still waiting when its turn came. */
+  /** Whether many of its database's queries were waiting when it came as a lone read. */
   public boolean isBacklogged;
+
+  /** Whether a plan for a hot database's reads has named this host, which need not lead it. */
+  public boolean mayUseCopy;
+
+  /** The source that it was passed on from, if it had passed its barrier as a lone read there. */
+  public @Nullable Object triedOn;
 
   /** Set if a job on this host has sent it. */
   public @Nullable JobVisit job;
@@ -78,6 +75,16 @@ public abstract class QueryCall {
   public abstract void succeed(Buffer answer);
 
   public abstract void fail(Failure failure);
+
+  /** Ends its try as a lone read, which has done nothing. It must go to its leader's object. */
+  public void passOn() {
+    fail(Failure.Code.UNAVAILABLE.because("the read must go to its leader"));
+  }
+
+  /** False if it is known that its client has hung up, or that its token would now be refused. */
+  public boolean isWanted() {
+    return true;
+  }
 
   /** Whether its stream has {@code foreign_keys} off before it runs, as far as a baton tells. */
   public boolean hasKeysOff() {

@@ -20,7 +20,6 @@ import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +52,8 @@ public final class QueryPort {
   }
 
   public void serve(QueryCall.Handler handler) {
-    host =
-        call -> {
-          call.isBacklogged = scheduler.isServingBacklog();
-          handler.handle(call);
-        };
-    context.network().serveFlat(ShardCalls.QUERY, remote(this::submit));
+    host = handler;
+    context.network().serveFlat(ShardCalls.QUERY, remote(/* mayUseCopy= */ false));
     context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 
@@ -66,7 +61,7 @@ public final class QueryPort {
   public void serveReads(BiFunction<Loop, QueryScheduler, QueryCall.Reader> source) {
     readers = source;
     reader = source.apply(context.loop(), scheduler);
-    context.network().serveFlat(ReadCalls.READ, remote(this::spread));
+    context.network().serveFlat(ReadCalls.READ, remote(/* mayUseCopy= */ true));
   }
 
   public void watchCatchUp(BooleanSupplier isUnderWay) {
@@ -94,16 +89,9 @@ public final class QueryPort {
     return readers.apply(loop, itsScheduler);
   }
 
-  /** See {@link QueryCall.Reader#trySpread}. */
-  public boolean trySpread(QueryCall call) {
-    return reader.trySpread(call);
-  }
-
-  /** The same, but it fails a call that is not taken. */
-  public void spread(QueryCall call) {
-    if (!trySpread(call)) {
-      call.fail(Code.UNAVAILABLE.because("the read must go to its leader"));
-    }
+  /** That of the node's own loop. */
+  public QueryCall.Reader reader() {
+    return reader;
   }
 
   public EdgeInquiries inquiries() {
@@ -127,25 +115,23 @@ public final class QueryPort {
     Detours.passOn(context, detour, replies, tag);
   }
 
-  private void submit(Remote call) {
-    scheduler.submit(call, context.loop().nanoTime());
+  private Network.FlatHandler remote(boolean mayUseCopy) {
+    return (from, request, replies, tag) -> onRemote(mayUseCopy, from, request, replies, tag);
   }
 
-  private Network.FlatHandler remote(Consumer<Remote> admit) {
-    return (from, request, replies, tag) -> onRemote(admit, from, request, replies, tag);
-  }
-
-  private void onRemote(
-      Consumer<Remote> admit, String from, Buffer request, Replies replies, long tag)
+  private void onRemote(boolean mayUseCopy, String from, Buffer request, Replies replies, long tag)
       throws IOException {
     Remote call = pool.take();
     codec.read(from, request, call);
     call.replies = replies;
     call.tag = tag;
-    if (call.continuesStream() || scheduler.admitsForwarded(call)) {
-      admit.accept(call);
-    } else {
+    call.mayUseCopy = mayUseCopy;
+    call.isBacklogged = false;
+    call.triedOn = null;
+    if (!call.continuesStream() && !scheduler.admitsForwarded(call)) {
       call.fail(QueryScheduler.OVERLOADED);
+    } else if (!reader.tryRead(call)) {
+      scheduler.submit(call, context.loop().nanoTime());
     }
   }
 
@@ -160,7 +146,17 @@ public final class QueryPort {
 
     @Override
     public void run() {
-      host.handle(this);
+      passOn();
+    }
+
+    /** The edge that has followed a plan sends the read to its leader by itself. */
+    @Override
+    public void passOn() {
+      if (mayUseCopy) {
+        super.passOn();
+      } else {
+        host.handle(this);
+      }
     }
 
     @Override

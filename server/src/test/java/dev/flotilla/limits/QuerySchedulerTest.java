@@ -89,7 +89,7 @@ class QuerySchedulerTest implements Loop {
 
     @Override
     public void run() {
-      account.startedWithBacklog += scheduler.isServingBacklog() ? 1 : 0;
+      account.startedWithBacklog += scheduler.hasBacklog(this) ? 1 : 0;
       now += account.serveNanos;
       account.answered++;
       account.open--;

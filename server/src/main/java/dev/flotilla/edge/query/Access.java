@@ -53,6 +53,10 @@ public final class Access {
     return this;
   }
 
+  boolean hasExpired() {
+    return token != null && token.hasExpired();
+  }
+
   /** The same leave, for this one database even if its name passes to another. */
   public Access pinnedTo(Route database) {
     if (route != null && !route.getId().equals(database.getId())) {

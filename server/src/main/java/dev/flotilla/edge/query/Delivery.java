@@ -19,8 +19,6 @@ import dev.flotilla.runtime.WireReader;
 import dev.flotilla.shard.Detours;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.LeaderSearch;
-import dev.flotilla.shard.QueryCodec;
-import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.raft.Testimony;
@@ -42,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  * follows an attempt that was heavy if its leader died or stays silent: it may be what killed that
  * one, and would kill the next.
  */
-final class Delivery extends QueryCall implements Call {
+final class Delivery extends SentQuery {
   /** Whoever the pipeline is sent for. */
   interface Sender {
     /** Whether anyone would still get the answer. */
@@ -88,7 +86,6 @@ final class Delivery extends QueryCall implements Call {
   private final LeaderSearch search;
 
   private Holder holder = Holder.NOBODY;
-  private long deadlineNanos;
   private long sentNanos;
   private int calls;
 
@@ -382,35 +379,8 @@ final class Delivery extends QueryCall implements Call {
     return calls < MAX_CALLS && deadlineNanos - nowNanos >= SECONDS.toNanos(1);
   }
 
-  // As a call to another node.
-
   @Override
   public Method<?, ?> method() {
     return ShardCalls.QUERY;
-  }
-
-  @Override
-  public long deadlineNanos() {
-    return deadlineNanos;
-  }
-
-  @Override
-  public int requestBytes() {
-    return requests.size();
-  }
-
-  @Override
-  public void writeRequest(Buffer out) {
-    QueryCodec.write(this, out);
-  }
-
-  @Override
-  public void onAnswer(Buffer answer) {
-    succeed(answer);
-  }
-
-  @Override
-  public void onFailure(Failure failure) {
-    fail(failure);
   }
 }

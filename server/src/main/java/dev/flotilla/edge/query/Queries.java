@@ -192,10 +192,14 @@ public final class Queries {
     return group == null || isRotated(access, group) ? null : access.lastRoute;
   }
 
-  /** The same, but null unless the database is hot and this node's host is to serve its reads. */
-  public @Nullable Route routeIfReadHere(Access access) {
-    Route last = access.lastRoute;
-    return last != null && deliveries.plans.isOwnHost(last) ? readyRoute(access) : null;
+  /** A {@link #revocation} that is known with no call. Any thread may ask. */
+  boolean isRevoked(Access access) {
+    Grant grant = access.grant();
+    Group group =
+        grant.hasGroup() ? accounts.freshGroup(grant.getAccount(), grant.getGroup()) : null;
+    return access.hasExpired()
+        || refusalOfAccount(access) != null
+        || (group != null && isRotated(access, group));
   }
 
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */

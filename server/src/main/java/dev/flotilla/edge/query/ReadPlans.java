@@ -17,11 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class ReadPlans {
 
   private record Plan(
-      List<String> hosts,
-      boolean isOwnHost,
-      boolean isRegional,
-      long receivedNanos,
-      AtomicInteger turns) {
+      List<String> hosts, boolean isRegional, long receivedNanos, AtomicInteger turns) {
     boolean hasExpired(long nowNanos) {
       Duration renewal = isRegional ? ReadCalls.REGIONAL_PLAN_RENEWAL : ReadCalls.PLAN_RENEWAL;
       return nowNanos - receivedNanos > renewal.toNanos() * 5 / 2;
@@ -40,7 +36,10 @@ final class ReadPlans {
     context.network().listen(ReadCalls.PLAN, (_, plan) -> take(plan));
   }
 
-  /** The host for a database's next read. Empty if it goes to the leader, as most do. */
+  /**
+   * The host for a database's next read. Empty if it goes to the leader, as most do. Any thread may
+   * ask.
+   */
   String choose(Route route) {
     Plan plan = plans.get(route.getId());
     if (plan == null) {
@@ -48,12 +47,6 @@ final class ReadPlans {
     }
     int count = plan.hosts.size();
     return plan.hosts.get(Integer.remainderUnsigned(plan.turns.getAndIncrement(), count));
-  }
-
-  /** Whether all of a database's reads go to this node's host. Any thread may ask. */
-  boolean isOwnHost(Route route) {
-    Plan plan = plans.get(route.getId());
-    return plan != null && plan.isOwnHost;
   }
 
   private void take(ReadPlan plan) {
@@ -66,12 +59,10 @@ final class ReadPlans {
       plans.remove(plan.getDatabaseId());
       return;
     }
-    boolean isOwnHost = hosts.equals(List.of(context.name()));
     plans.put(
         plan.getDatabaseId(),
         new Plan(
             hosts,
-            isOwnHost,
             plan.getIsRegional(),
             context.loop().nanoTime(),
             new AtomicInteger(context.random().nextInt())));

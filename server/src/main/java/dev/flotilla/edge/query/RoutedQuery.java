@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -19,16 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries one pipeline after another to its database. Each goes straight to where its {@link
  * Access} was last answered, by plain calls. Only if that is not known, or the database is not
- * there, is it searched for. But for {@link #prepare}, use it on the node's loop only.
+ * there, is it searched for. Only {@link #prepare} and {@link #tryRead} may be called on another
+ * loop than the node's.
  */
 public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   private final Queries queries;
   private final Loop loop;
   private final QueryListener client;
   private final Delivery delivery;
-  private @Nullable SpreadRead spreadRead;
+  private final LoneRead read;
+  private final Runnable sendToLeader = this::sendToLeader;
   private @Nullable Access access;
-  private boolean maySpread;
   private String servedBy = "";
 
   /** During a search, the outcome of the route that is being tried. */
@@ -43,12 +45,14 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     this.client = client;
     this.delivery = new Delivery(queries.deliveries, this);
     delivery.endsWithEdge = endsWithEdge;
+    this.read = new LoneRead(queries.deliveries, delivery, this);
   }
 
   /** If a pipeline with the same key and requests has written, its answer is given again. */
   public void prepare(Access next, String baton, Buffer requests, String idempotencyKey) {
     access = next;
-    maySpread = true;
+    delivery.begin(loop.nanoTime());
+    delivery.triedOn = null;
     delivery.grant = next.grant();
     delivery.baton = baton;
     delivery.requests = requests;
@@ -56,27 +60,22 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     String key = keyed ? Fingerprints.scoped(idempotencyKey, next.grant()) : "";
     delivery.idempotencyKey = keyed ? Fingerprints.of(key, requests) : "";
     delivery.formerKey = keyed ? Fingerprints.asSpelled(key, requests) : "";
+    read.prepare();
   }
 
-  /** This node's host has already given the pipeline up. */
-  public void sendToLeaderOnly() {
-    maySpread = false;
+  /**
+   * Offers the pipeline to the calling loop's {@code reader}, if its route is known. If that takes
+   * it, then on the same loop the client hears of it, or {@code otherwise} runs.
+   */
+  public boolean tryRead(QueryCall.Reader reader, Runnable otherwise) {
+    Route route = queries.readyRoute(access());
+    return route != null && read.tryHere(route, reader, otherwise);
   }
 
   public void submit(long nowNanos) {
-    delivery.begin(nowNanos);
-    if (!tryReadHere()) {
+    if (!tryRead(queries.deliveries.port.reader(), sendToLeader)) {
       queries.deliveries.port.scheduler().submit(this, nowNanos);
     }
-  }
-
-  private boolean tryReadHere() {
-    Route route = maySpread ? queries.routeIfReadHere(access()) : null;
-    if (route == null) {
-      return false;
-    }
-    maySpread = spreadRead().tryHere(route);
-    return maySpread;
   }
 
   /** False if a host may still look at it, or at its requests. */
@@ -110,19 +109,19 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   }
 
   private void sendAlong(Route route) {
-    String reader = maySpread ? queries.deliveries.plans.choose(route) : "";
-    if (reader.isEmpty() || !queries.deliveries.peek.isLoneRead(delivery)) {
+    if (!read.tryHere(route, queries.deliveries.port.reader(), sendToLeader)
+        && !read.tryElsewhere(route, sendToLeader)) {
       delivery.send(route, loop.nanoTime());
-    } else {
-      spreadRead().send(route, reader);
     }
   }
 
-  private SpreadRead spreadRead() {
-    if (spreadRead == null) {
-      spreadRead = new SpreadRead(queries.deliveries, delivery, this);
-    }
-    return spreadRead;
+  private void sendToLeader() {
+    delivery.send(delivery.route, loop.nanoTime());
+  }
+
+  /** See {@link QueryCall#isWanted}. */
+  boolean isWanted() {
+    return client.isAwaited() && !queries.isRevoked(access());
   }
 
   @Override

@@ -98,6 +98,7 @@ public final class DatabaseGate implements LeaderFeature {
     List<Hold> all = holds.computeIfAbsent(sequence, _ -> new ArrayList<>());
     all.add(hold);
     all.sort(comparing(it -> it.reason));
+    tellObject(sequence);
     return hold;
   }
 
@@ -148,6 +149,10 @@ public final class DatabaseGate implements LeaderFeature {
     allHolds().forEach(Hold::release);
   }
 
+  private void tellObject(long sequence) {
+    objects.awake(sequence).ifPresent(object -> object.setGateShut(isShut(sequence)));
+  }
+
   private @Nullable Hold find(long sequence, Reason reason) {
     return holds.isEmpty()
         ? null
@@ -190,6 +195,7 @@ public final class DatabaseGate implements LeaderFeature {
     /** Lets its waiters go on. A second call does nothing. */
     public void release() {
       holds.computeIfPresent(sequence, (_, all) -> all.remove(this) && all.isEmpty() ? null : all);
+      tellObject(sequence);
       List<Waiter> released = List.copyOf(waiters);
       waiters.clear();
       released.forEach(waiter -> waiter.turn().complete(null));

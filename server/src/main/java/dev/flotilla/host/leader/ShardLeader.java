@@ -109,8 +109,8 @@ public final class ShardLeader {
 
   /** For a read that waits at no gate. Throws if a read would now be held back or refused. */
   public DatabaseObject openObject(Route route) {
-    if (gate.isHeld(route.getSequence(), DatabaseGate.Reason.MOVE)) {
-      throw Code.UNAVAILABLE.because("the database is between two shards");
+    if (gate.isShut(route.getSequence())) {
+      throw Code.UNAVAILABLE.because("the database is being moved or restored");
     }
     hooks.checkQuarantine(route);
     DatabaseObject object = objects.at(route);

@@ -112,7 +112,7 @@ public final class Leadership {
         new ShardLeader(
             context, shard, state, objects, gate, restrictions, new Hooks(services), markedNanos);
 
-    hot = new HotDatabases(context, leader, leader::openObject, services.hotReadsPerSecond());
+    hot = new HotDatabases(context, leader, services.hotReadsPerSecond());
     int era = Math.toIntExact(shard.replica().era());
     farReads =
         new FarReads(

@@ -54,6 +54,12 @@ public final class QueryGates implements QueryCall.Handler {
     handle(call, /* hasCaughtUp= */ false);
   }
 
+  /** Counts a lone read that is served outside its object. */
+  public void countRead(QueryCall call, Database database) {
+    arrivals++;
+    leaders.of(call.route.getShard()).countQuery(call, database);
+  }
+
   /** How many queries have come so far. */
   public long arrivals() {
     return arrivals;
@@ -101,7 +107,9 @@ public final class QueryGates implements QueryCall.Handler {
       Futures.on(loop, leadership.leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    leadership.countQuery(call, object.database());
+    if (call.triedOn == null) {
+      leadership.countQuery(call, object.database());
+    }
     object.query(call);
   }
 

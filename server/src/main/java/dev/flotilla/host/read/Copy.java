@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.DatabaseView;
-import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.object.ReadSource;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.connection.SchemaMemo;
@@ -16,7 +16,6 @@ import dev.flotilla.wire.read.News;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One database on a host that does not lead it. It belongs to the loop, but for {@link #latest}.
  */
-abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
+abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, OutpostCopy {
   /**
    * What a host's copies share.
    *
@@ -44,6 +43,9 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
   final Loop loop;
   final Route route;
 
+  /** The latest that its reads have known of. */
+  int era;
+
   private final CopyPages pages;
 
   // They are null until the first news.
@@ -62,12 +64,6 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
     this.pages =
         new CopyPages(loop, node.shards, route, node.allowedPages, eagerPages, this::onFetched);
   }
-
-  /**
-   * Calls {@code next} once a read here cannot miss anything that was acknowledged before this
-   * call, or with {@link #NONE}. That may be at once.
-   */
-  abstract void confirm(List<QueryCall> reads, int knownEra, Consumer<ReadSource> next);
 
   @Override
   public final @Nullable DatabaseView latest() {
@@ -101,10 +97,10 @@ abstract sealed class Copy implements ReadSource permits ReadCopy, OutpostCopy {
     return pages.news();
   }
 
-  /** Call it only after the first news. */
-  final void count(List<QueryCall> reads) {
-    for (QueryCall read : reads) {
-      requireNonNull(usage).onArrived(read.edgeNode);
+  /** Notes a read from {@code edge}, unless the leader is sure to be sent it and to count it. */
+  void count(String edge) {
+    if (view != null) {
+      requireNonNull(usage).onArrived(edge);
     }
   }
 

@@ -25,6 +25,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
@@ -43,11 +44,10 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,12 +62,12 @@ public final class HotDatabases implements LeaderFeature {
 
   private static final int HEAD_START_PAGES = 64;
 
-  /** A leader that is behind sees only the reads that it gets to, so each counts as this many. */
-  private static final int READS_PER_BACKLOGGED = 4;
+  final ShardLeader leader;
+
+  /** A round of the shard's quorum, which all of its databases' reads share. */
+  final ReadBarrier quorum = this::confirmLeadership;
 
   private final NodeContext context;
-  private final ShardLeader leader;
-  private final Function<Route, DatabaseObject> openObject;
   private final int hotPerSecond;
   private final PipelinePeek peek = new PipelinePeek();
 
@@ -77,15 +77,9 @@ public final class HotDatabases implements LeaderFeature {
   /** See {@link News}. It is drawn when it is first needed. */
   private long lineage;
 
-  /** {@code openObject} throws if a read of the database would now be held back or refused. */
-  public HotDatabases(
-      NodeContext context,
-      ShardLeader leader,
-      Function<Route, DatabaseObject> openObject,
-      int hotPerSecond) {
+  public HotDatabases(NodeContext context, ShardLeader leader, int hotPerSecond) {
     this.context = context;
     this.leader = leader;
-    this.openObject = openObject;
     this.hotPerSecond = hotPerSecond;
   }
 
@@ -97,11 +91,11 @@ public final class HotDatabases implements LeaderFeature {
         ReadCalls.FETCH, (from, fetch) -> hot.of(fetch.getRoute().getShard()).fetch(from, fetch));
   }
 
-  /** Call it with each query that goes to an object. */
+  /** Call it with each query that this leader serves. */
   public void onQuery(QueryCall call) {
     HotDatabase database = notesOn(call.route, /* mayBeHot= */ call.isBacklogged);
     if (database != null && peek.isLoneRead(call)) {
-      database.onReads(call.edgeNode, call.isBacklogged ? READS_PER_BACKLOGGED : 1);
+      database.onReads(call.edgeNode, 1);
     }
   }
 
@@ -159,7 +153,7 @@ public final class HotDatabases implements LeaderFeature {
     Route route = question.getRoute();
     CompletableFuture<DatabaseObject> confirmed =
         leader.replica().isConfirmedBy(copy, question.getTestimony())
-            ? completedFuture(openObject.apply(route))
+            ? completedFuture(leader.openObject(route))
             : confirm(route);
     return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
   }
@@ -172,7 +166,7 @@ public final class HotDatabases implements LeaderFeature {
             .neededFrom(asked.getWitness())
             .orElseThrow(() -> Code.UNAVAILABLE.because("that witness makes no quorum"));
     Question question = asked.getQuestion();
-    DatabaseView view = openObject.apply(question.getRoute()).view();
+    DatabaseView view = leader.openObject(question.getRoute()).view();
     return QuickNews.newBuilder()
         .setNews(watch(question.getRoute()).newsFor(question, view, lineage()))
         .setNeeded(needed)
@@ -186,7 +180,7 @@ public final class HotDatabases implements LeaderFeature {
   private void sendHeadStart(String host, Route route) {
     DatabaseView view;
     try {
-      view = openObject.apply(route).view();
+      view = leader.openObject(route).view();
     } catch (Failure notServing) {
       return;
     }
@@ -231,13 +225,12 @@ public final class HotDatabases implements LeaderFeature {
         () -> volumeOf(fetch));
   }
 
-  /** For reads on this host. See {@link ReadSources#confirm}. */
-  CompletableFuture<DatabaseObject> confirm(Route route, List<QueryCall> arrivals) {
-    HotDatabase database = find(route.getSequence());
-    if (database != null) {
-      arrivals.forEach(read -> database.onReads(read.edgeNode, 1));
-    }
-    return confirm(route);
+  private void confirmLeadership(Consumer<Boolean> next) {
+    Futures.on(
+        context.loop(),
+        leader.confirmLeadership(),
+        _ -> next.accept(true),
+        _ -> next.accept(false));
   }
 
   /**
@@ -250,7 +243,7 @@ public final class HotDatabases implements LeaderFeature {
         .thenApplyAsync(
             _ -> {
               leader.checkLeading();
-              return openObject.apply(route);
+              return leader.openObject(route);
             },
             context.loop());
   }

@@ -8,13 +8,13 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.ReadSource;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.sql.pipeline.Session;
-import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,7 +40,7 @@ final class LongReads {
   private final NodeContext context;
   private final Session.Factory sessions;
   private final TurnRunners workers;
-  private final ReadSources sources;
+  private final ReadBarriers barriers;
   private final ReadHost host;
   private final FairPool places = new FairPool(MAX_RUNNING, FairShare.HALF);
 
@@ -51,12 +51,12 @@ final class LongReads {
       NodeContext context,
       Session.Factory sessions,
       TurnRunners workers,
-      ReadSources sources,
+      ReadBarriers barriers,
       ReadHost host) {
     this.context = context;
     this.sessions = sessions;
     this.workers = workers;
-    this.sources = sources;
+    this.barriers = barriers;
     this.host = host;
   }
 
@@ -88,17 +88,18 @@ final class LongReads {
     private final CompletableFuture<Void> worked = new CompletableFuture<>();
     private final ViewSession session = new ViewSession(context, sessions);
     private final DatabaseView view;
+    private final ReadBarriers.Read again;
 
     // The call is used again once it has been given up, perhaps while its worker still runs.
     private final Tenant tenant;
-    private final Route route;
     private final Grant grant;
     private final Buffer requests;
 
     Read(QueryCall call, DatabaseView view) {
       this.view = view;
+      this.again = new ReadBarriers.Read(call);
+      again.hasRun = true;
       this.tenant = call.tenant();
-      this.route = call.route;
       this.grant = call.grant;
       this.requests = call.requests.share();
     }
@@ -139,7 +140,7 @@ final class LongReads {
       places.giveBack(tenant, 1);
       worked.complete(null);
       if (answers && !result.isDone()) {
-        sources.confirm(route, List.of(), this::end);
+        barriers.pass(List.of(again), _ -> end(again.source));
       } else {
         end(ReadSource.NONE);
       }

@@ -2,7 +2,6 @@ package dev.flotilla.host.read;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.OwnClock;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
@@ -13,7 +12,6 @@ import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.Notice;
 import java.time.Duration;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -76,12 +74,11 @@ final class OutpostCopy extends Copy {
   }
 
   @Override
-  void confirm(List<QueryCall> reads, int knownEra, Consumer<ReadSource> next) {
-    if (!hasLease() || knownEra > notice.getEra()) {
-      next.accept(NONE);
+  public void pass(Consumer<Boolean> next) {
+    if (!hasLease() || era > notice.getEra()) {
+      next.accept(false);
       return;
     }
-    count(reads);
     fetchMissedPages();
     CompletableFuture<Void> upToDate =
         askOthers().thenCompose(heard -> announced.reaching(heard.getAnnounced()));
@@ -89,8 +86,8 @@ final class OutpostCopy extends Copy {
         loop,
         Futures.within(
             loop, TIMEOUT, upToDate, () -> Code.UNAVAILABLE.because("this host is behind")),
-        _ -> next.accept(this),
-        _ -> next.accept(NONE));
+        _ -> next.accept(true),
+        _ -> next.accept(false));
   }
 
   /** The first answer will do, so a host that is lost or paused costs no time. */

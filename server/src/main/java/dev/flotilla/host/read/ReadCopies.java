@@ -2,7 +2,6 @@ package dev.flotilla.host.read;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.pages.Page;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -19,7 +18,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -75,17 +73,16 @@ final class ReadCopies {
     metrics.gauge("flotilla.reads.copies.bytes", this, it -> it.heldBytes);
   }
 
-  /** See {@link Copy#confirm}. */
-  void confirm(Route route, List<QueryCall> reads, int era, Consumer<ReadSource> next) {
+  /** For a read that knows of {@code era}. Null if there is no room for another copy. */
+  @Nullable Copy open(Route route, int era) {
     Copy copy = copies.get(route);
-    if (copy == null && copies.size() >= MAX_COPIES) {
-      next.accept(ReadSource.NONE);
-      return;
-    }
-    if (copy == null) {
+    if (copy == null && copies.size() < MAX_COPIES) {
       copy = add(new ReadCopy(node, route));
     }
-    copy.confirm(reads, era, next);
+    if (copy != null) {
+      copy.era = Math.max(copy.era, era);
+    }
+    return copy;
   }
 
   /** A copy that exists ignores it, since its confirmed reads must not meet an older version. */

@@ -2,7 +2,6 @@ package dev.flotilla.host.read;
 
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Route;
@@ -36,7 +35,7 @@ final class ReadCopy extends Copy {
   private static final int MAX_QUICK = 2;
 
   /** Questions are numbered, and this waits for one from {@code firstQuestion} on. */
-  private record Waiter(long firstQuestion, Consumer<ReadSource> next) {}
+  private record Waiter(long firstQuestion, Consumer<Boolean> next) {}
 
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private long lastAsked;
@@ -52,7 +51,6 @@ final class ReadCopy extends Copy {
   /** A quick question has failed, so plain ones have to do until then. */
   private long noQuickUntilNanos;
 
-  private int era;
   private long askedNanos;
 
   /** How long after the last question the next may leave. */
@@ -67,14 +65,17 @@ final class ReadCopy extends Copy {
   }
 
   @Override
-  void confirm(List<QueryCall> reads, int knownEra, Consumer<ReadSource> next) {
+  void count(String edge) {
+    super.count(edge);
+    readsSinceQuestion += latest() == null ? 0 : 1;
+  }
+
+  @Override
+  public void pass(Consumer<Boolean> next) {
     keep();
-    era = Math.max(era, knownEra);
     if (latest() == null) {
-      next.accept(NONE);
+      next.accept(false);
     } else {
-      count(reads);
-      readsSinceQuestion += reads.size();
       needsQuestion = true;
       waiting.add(new Waiter(lastAsked + 1, next));
     }
@@ -176,7 +177,7 @@ final class ReadCopy extends Copy {
       confirmed.add(waiting.removeFirst());
     }
     askIfNeeded();
-    confirmed.forEach(it -> it.next.accept(this));
+    confirmed.forEach(it -> it.next.accept(true));
   }
 
   /**
@@ -195,6 +196,6 @@ final class ReadCopy extends Copy {
     isAskingPlainly = false;
     hide();
     pauseNanos = RETRY_NANOS;
-    failed.forEach(it -> it.next.accept(NONE));
+    failed.forEach(it -> it.next.accept(false));
   }
 }

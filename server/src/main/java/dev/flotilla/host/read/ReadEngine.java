@@ -12,12 +12,12 @@ import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.BriefPace;
 import dev.flotilla.object.DatabaseView;
 import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.object.ReadSource;
 import dev.flotilla.object.TurnRunners;
 import dev.flotilla.object.UsageGate;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sql.pipeline.Session;
@@ -25,19 +25,17 @@ import dev.flotilla.wire.catalog.Route;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers lone reads on one loop, for a leader and for a copy alike. It belongs to that loop.
+ * Answers the lone reads that arrive on one loop, for a leader and for a copy alike. It belongs to
+ * that loop.
  *
- * <p>The reads that reach a database in one turn wait together until its leader has been confirmed,
- * and then run on the version of that moment or a later one. So each runs once, and sees every
- * write that was acknowledged before it came. A read that cannot be answered from memory goes to
- * the leader's object, which also gives every refusal but those for overload.
+ * <p>Each read passes a {@link ReadBarrier}, takes a {@link DatabaseView}, and runs. So it sees
+ * every write that was acknowledged before it came. A read that cannot be answered from memory goes
+ * to the leader's object, which also gives every refusal but those for overload.
  */
 final class ReadEngine implements QueryCall.Reader {
   /** What a host's engines share. */
@@ -47,18 +45,15 @@ final class ReadEngine implements QueryCall.Reader {
       TurnRunners workers,
       AwakeDatabases awake,
       ReadHost host,
-      ReadSources sources,
+      ReadBarriers barriers,
       LongReads longReads) {}
-
-  @SuppressWarnings("StaticAssignmentOfThrowable") // A failure has no stack trace.
-  private static final Failure PASSED_ON =
-      Code.UNAVAILABLE.because("the read must go to its leader");
 
   private static final int MAX_WAITING = 8_192;
 
   private final Node node;
   private final Loop loop;
   private final QueryScheduler scheduler;
+  private final boolean isNodeLoop;
   private final Executor toNodeLoop;
   private final Executor fromNodeLoop;
   private final ViewSession session;
@@ -67,12 +62,13 @@ final class ReadEngine implements QueryCall.Reader {
   private final Counter servedAsLeader;
   private final Counter servedAsCopy;
   private final Counter passedOn;
+  private final Runnable sendToBarriers = this::sendToBarriers;
 
-  /** The reads that have come in this turn, by their database. */
-  private final Map<Route, List<QueryCall>> arrivals = new LinkedHashMap<>();
-
-  /** By their database, the reads that wait for its leader. */
+  /** By their database, the reads of copies that wait for its leader. */
   private final Multiset<Route> unconfirmed = HashMultiset.create();
+
+  /** The reads that have come in this turn. */
+  private final List<Read> arrivals = new ArrayList<>();
 
   private int waiting;
 
@@ -80,7 +76,8 @@ final class ReadEngine implements QueryCall.Reader {
     this.node = node;
     this.loop = loop;
     this.scheduler = scheduler;
-    if (loop.equals(node.context.loop())) {
+    this.isNodeLoop = loop.equals(node.context.loop());
+    if (isNodeLoop) {
       this.toNodeLoop = Runnable::run;
       this.fromNodeLoop = Runnable::run;
     } else {
@@ -96,28 +93,12 @@ final class ReadEngine implements QueryCall.Reader {
     this.passedOn = metrics.counter("flotilla.reads.passed.on");
   }
 
-  /** An only voter is its own quorum, so it need only still be that after the read. */
   @Override
-  public boolean tryAlone(QueryCall call) {
-    DatabaseView view = node.awake.viewIfAlone(call.route.getId());
-    if (view == null || !peek.isLoneRead(call)) {
-      return false;
-    }
-    boolean answers =
-        runBriefly(call, view) == Outcome.ANSWERED
-            && node.awake.isAlone(call.route.getId())
-            && view.isServing();
-    if (answers) {
-      answer(call, view, session);
-    }
-    session.release();
-    return answers;
-  }
-
-  @Override
-  public boolean trySpread(QueryCall call) {
+  public boolean tryRead(QueryCall call) {
     loop.checkOwner();
-    if (!peek.isLoneRead(call)) {
+    // An object that has much to load would be passed the read anyway.
+    ReadSource led = node.awake.findWarm(call.route.getId());
+    if ((led == null && !call.mayUseCopy) || !peek.isLoneRead(call)) {
       return false;
     }
     if (waiting >= MAX_WAITING) {
@@ -127,58 +108,63 @@ final class ReadEngine implements QueryCall.Reader {
       }
       return isLeaderLate;
     }
-    List<QueryCall> batch = arrivals.get(call.route);
-    if (batch == null) {
-      if (arrivals.isEmpty()) {
-        loop.execute(this::confirmArrivals);
-      }
-      batch = new ArrayList<>();
-      arrivals.put(call.route, batch);
-    }
-    batch.add(call);
+    Read read = new Read(call);
     waiting++;
+    if (!isNodeLoop && led != null && led.leadsAlone()) {
+      // Its barrier would be open, so it is spared the way there.
+      read.source = led;
+      scheduler.submit(read, loop.nanoTime());
+    } else {
+      queueForBarrier(read);
+    }
     return true;
   }
 
-  private void confirmArrivals() {
-    List<List<QueryCall>> batches = List.copyOf(arrivals.values());
-    arrivals.clear();
-    for (List<QueryCall> batch : batches) {
-      Route route = batch.getFirst().route;
-      unconfirmed.add(route, batch.size());
-      toNodeLoop.execute(() ->
-          node.sources.confirm(
-              route,
-              batch,
-              source ->
-                  fromNodeLoop.execute(() -> {
-                    unconfirmed.remove(route, batch.size());
-                    onConfirmed(batch, source);
-                  })));
+  private void queueForBarrier(Read read) {
+    read.call.isBacklogged = scheduler.hasBacklog(read);
+    if (read.call.mayUseCopy) {
+      unconfirmed.add(read.call.route);
     }
+    if (arrivals.isEmpty()) {
+      loop.execute(sendToBarriers);
+    }
+    arrivals.add(read);
+  }
+
+  private void sendToBarriers() {
+    List<Read> reads = List.copyOf(arrivals);
+    arrivals.clear();
+    toNodeLoop.execute(
+        () -> node.barriers.pass(reads, batch -> fromNodeLoop.execute(() -> afterBarrier(batch))));
   }
 
   /** They take turns with other accounts' queries, since a batch can be long. */
-  private void onConfirmed(List<QueryCall> batch, ReadSource source) {
-    for (QueryCall call : batch) {
-      scheduler.submit(new Confirmed(call, source), loop.nanoTime());
+  private void afterBarrier(List<Read> batch) {
+    for (Read read : batch) {
+      if (read.call.mayUseCopy) {
+        unconfirmed.remove(read.call.route);
+      }
+      scheduler.submit(read, loop.nanoTime());
     }
   }
 
-  private void run(QueryCall call, @Nullable DatabaseView view) {
-    if (view == null) {
-      passOn(call);
+  private void run(Read read) {
+    DatabaseView view = read.source.latest();
+    if (view == null || !read.call.isWanted()) {
+      passOn(read);
       return;
     }
-    Outcome outcome = runBriefly(call, view);
+    Outcome outcome = runBriefly(read.call, view);
     if (outcome == Outcome.ANSWERED && view.isServing()) {
-      answer(call, view, session);
-    } else if (outcome == Outcome.NEEDS_WORKER && view.keepsPages()) {
-      runOnWorker(call, view);
-    } else {
-      passOn(call);
+      answer(read.call, view, session);
+      return;
     }
     session.release();
+    if (outcome == Outcome.NEEDS_WORKER && view.keepsPages()) {
+      runOnWorker(read, view);
+    } else {
+      passOn(read);
+    }
   }
 
   private Outcome runBriefly(QueryCall call, DatabaseView view) {
@@ -205,26 +191,26 @@ final class ReadEngine implements QueryCall.Reader {
         loop.nanoTime() + limitNanos);
   }
 
-  private void runOnWorker(QueryCall call, DatabaseView view) {
+  private void runOnWorker(Read read, DatabaseView view) {
     boolean lackedSchema = !view.schema().isKnown();
     toNodeLoop.execute(() ->
         Futures.on(
             node.context.loop(),
-            node.longReads.run(call, view),
+            node.longReads.run(read.call, view),
             answered ->
-                fromNodeLoop.execute(() -> onWorkerDone(call, view, lackedSchema, answered))));
+                fromNodeLoop.execute(() -> onWorkerDone(read, view, lackedSchema, answered))));
   }
 
   private void onWorkerDone(
-      QueryCall call, DatabaseView view, boolean lackedSchema, @Nullable ViewSession answered) {
+      Read read, DatabaseView view, boolean lackedSchema, @Nullable ViewSession answered) {
     if (answered != null) {
-      answer(call, view, answered);
-      answered.release();
+      answer(read.call, view, answered);
     } else if (lackedSchema && view.schema().isKnown()) {
       waiting++;
-      onConfirmed(List.of(call), () -> view);
+      read.source = () -> view;
+      scheduler.submit(read, loop.nanoTime());
     } else {
-      passOn(call);
+      passOn(read);
     }
   }
 
@@ -236,20 +222,18 @@ final class ReadEngine implements QueryCall.Reader {
     node.host.usageGate().count(view.record());
     (view instanceof CopyView ? servedAsCopy : servedAsLeader).increment();
     call.succeed(answered.answer);
+    answered.release();
   }
 
-  private void passOn(QueryCall call) {
+  private void passOn(Read read) {
     passedOn.increment();
-    call.fail(PASSED_ON);
+    read.call.triedOn = read.source.equals(ReadSource.NONE) ? null : read.source;
+    read.call.passOn();
   }
 
-  private final class Confirmed implements QueryScheduler.Entry {
-    private final QueryCall call;
-    private final ReadSource source;
-
-    Confirmed(QueryCall call, ReadSource source) {
-      this.call = call;
-      this.source = source;
+  private final class Read extends ReadBarriers.Read implements QueryScheduler.Entry {
+    Read(QueryCall call) {
+      super(call);
     }
 
     @Override
@@ -264,13 +248,13 @@ final class ReadEngine implements QueryCall.Reader {
 
     @Override
     public boolean isSpreadRead() {
-      return true;
+      return call.mayUseCopy;
     }
 
     @Override
     public void run() {
       waiting--;
-      ReadEngine.this.run(call, source.latest());
+      ReadEngine.this.run(this);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.flotilla.host.read;
 
 import dev.flotilla.object.UsageGate;
+import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Grant;
@@ -13,6 +14,9 @@ public interface ReadHost {
 
   /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
   Testimony testify(int shard, String leader);
+
+  /** Counts a read that this host serves as its database's leader, as it would any query. */
+  void count(QueryCall read, Database database);
 
   /** Whether a grant may read a database now. For any thread. */
   boolean admits(Grant grant, Database database);

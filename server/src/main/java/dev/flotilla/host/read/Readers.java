@@ -42,15 +42,15 @@ public final class Readers {
             objectMemoryBytes / MEMORY_DIVISOR,
             quickQuestions,
             hotPerSecond);
-    ReadSources sources = new ReadSources(context.loop(), shards, host, copies);
-    LongReads longReads = new LongReads(context, sessions, workers, sources, host);
-    this.node = new ReadEngine.Node(context, sessions, workers, awake, host, sources, longReads);
+    ReadBarriers barriers = new ReadBarriers(context.loop(), shards, host, copies);
+    LongReads longReads = new LongReads(context, sessions, workers, barriers, host);
+    this.node = new ReadEngine.Node(context, sessions, workers, awake, host, barriers, longReads);
   }
 
   /** Serves quick questions, and the calls to the hosts of outposts. */
   public void serve(Network network) {
     quickQuestions.serve();
-    ReadCopies copies = node.sources().copies;
+    ReadCopies copies = node.barriers().copies;
     network.listen(ReadCalls.HEAD_START, (_, start) -> copies.begin(start));
     network.serve(ReadCalls.NOTIFY, (_, notice) -> completedFuture(copies.take(notice)));
     network.serve(ReadCalls.INQUIRE, (_, inquiry) -> completedFuture(copies.answer(inquiry)));
@@ -69,6 +69,6 @@ public final class Readers {
 
   /** Bills what the copies have read, before a planned stop. It never fails. */
   public CompletableFuture<Void> report() {
-    return node.sources().copies.report();
+    return node.barriers().copies.report();
   }
 }

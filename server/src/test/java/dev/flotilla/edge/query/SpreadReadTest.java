@@ -36,8 +36,8 @@ class SpreadReadTest implements QueryCall.Reader {
   }
 
   @Override
-  public boolean trySpread(QueryCall call) {
-    return lines.add(call.tenant());
+  public boolean tryRead(QueryCall call) {
+    return call.mayUseCopy && lines.add(call.tenant());
   }
 
   private Wire read() {

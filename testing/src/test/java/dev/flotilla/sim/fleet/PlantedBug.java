@@ -75,15 +75,13 @@ enum PlantedBug {
           + " java.util.HashMap<>();"),
 
   READ_JOINS_A_CONFIRMATION_THAT_HAS_LEFT(
-      "host/read/ReadEngine",
-      "List<QueryCall> batch = arrivals.get(call.route);",
-      "List<QueryCall> batch = left.getOrDefault(call.route, arrivals.get(call.route));",
-      "unconfirmed.add(route, batch.size());",
-      "left.put(route, batch);",
-      "unconfirmed.remove(route, batch.size());",
-      "left.remove(route);",
-      "private int waiting;",
-      "private int waiting; Map<Route, List<QueryCall>> left = new LinkedHashMap<>();"),
+      "host/read/HotDatabases",
+      "leader.confirmLeadership(), _ -> next.accept(true)",
+      "left.isDone() ? left = leader.confirmLeadership() : left, _ -> next.accept(true)",
+      "private long lineage;",
+      "private long lineage; CompletableFuture<Void> left = completedFuture(null);"),
+  READ_SKIPS_ITS_BARRIER("host/read/ReadEngine", "led != null && led.leadsAlone()", "led != null"),
+  READ_PASSES_A_FAILED_BARRIER("host/read/ReadBarriers", "!hasPassed", "false"),
   READ_IGNORES_A_STOPPED_OBJECT("object/StoredView", "database.stopped == null", "true"),
   READ_JOINS_A_QUESTION_ALREADY_SENT(
       "host/read/ReadCopy", "new Waiter(lastAsked + 1,", "new Waiter(lastAnswered + 1,"),

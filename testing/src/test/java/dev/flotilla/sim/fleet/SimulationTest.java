@@ -2,10 +2,8 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.fleet.Simulation.Summary;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -13,29 +11,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** To look into a failure, run {@code bin/simulate --replay SEED}. */
 class SimulationTest {
   static LongStream seeds() {
-    // The last one once had a rotation wait too long for its shard. Seed 61 has a test below.
-    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(109, 110, 1774))
-        .filter(seed -> seed != 61);
+    // The last one once had a rotation wait too long for its shard.
+    return LongStream.concat(LongStream.rangeClosed(1, 100), LongStream.of(109, 110, 1774));
   }
 
   @ParameterizedTest
   @MethodSource("seeds")
   void everyCheckHolds(long seed) {
     assertThat(Simulation.run(seed).successes()).isPositive();
-  }
-
-  /** The centre is lost 280 ms into an override: the known issue "Waiting for the centre". */
-  @Test
-  @ExpectedToFail("shard 1005 has no leader within reach")
-  void everyCheckHoldsForSeed61() {
-    everyCheckHolds(61);
-  }
-
-  /** The centre is lost just after the only host has rebooted: the known issue "A lone host". */
-  @Test
-  @ExpectedToFail("shard 1003 has no leader within reach")
-  void seed107ReplaysExactly() {
-    aSeedReplaysExactly(107);
   }
 
   static LongStream setBackSeeds() {
@@ -57,7 +40,7 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {101, 102, 103, 104, 105, 106, 108, 111})
+  @ValueSource(longs = {101, 102, 103, 104, 105, 106, 107, 108, 111})
   void aSeedReplaysExactly(long seed) {
     Summary first = Simulation.run(seed);
     assertThat(Simulation.run(seed)).isEqualTo(first);

@@ -6,7 +6,6 @@ import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.catalog.Database;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -143,14 +142,10 @@ class QueryShortcutTest {
 
   @Test
   void aClientLoopAnswersItsOwnReadsWhileTheNodesLoopIsOverloaded() {
-    rig.readWith(
-        new QueryCall.Reader() {
-          @Override
-          public boolean tryAlone(QueryCall call) {
-            call.succeed(new Buffer());
-            return true;
-          }
-        });
+    rig.readWith(call -> {
+      call.succeed(new Buffer());
+      return true;
+    });
     Wire near = rig.connectToClientLoop();
     warm(token);
     rig.flood(FakePeers.ACCOUNT, 10_000);

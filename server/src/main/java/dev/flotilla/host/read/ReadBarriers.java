@@ -1,0 +1,108 @@
+package dev.flotilla.host.read;
+
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.ReadSource;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.raft.driver.Replica;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.ShardClient;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/**
+ * Chooses what each of a host's lone reads runs on, and which barrier it must pass first. Reads
+ * that come together share a barrier: one for each shard that is led here, and one for each copy.
+ * It belongs to the node's loop.
+ */
+final class ReadBarriers {
+  /** A read at its barrier. Whichever loop has it may change it. */
+  static class Read {
+    final QueryCall call;
+
+    /** What it may run on, once it has passed. */
+    ReadSource source = ReadSource.NONE;
+
+    /** It has run on a worker, and passes a second time. So it is not counted again. */
+    boolean hasRun;
+
+    Read(QueryCall call) {
+      this.call = call;
+    }
+  }
+
+  final ReadCopies copies;
+
+  private final Loop loop;
+  private final ShardClient shards;
+  private final ReadHost host;
+
+  ReadBarriers(Loop loop, ShardClient shards, ReadHost host, ReadCopies copies) {
+    this.loop = loop;
+    this.shards = shards;
+    this.host = host;
+    this.copies = copies;
+  }
+
+  /** Gives {@code next} each barrier's reads. Those that have not passed it have no source. */
+  <R extends Read> void pass(List<R> arrivals, Consumer<List<R>> next) {
+    loop.checkOwner();
+    if (arrivals.size() == 1) {
+      // Most turns of a loop that is not busy have one read, which is spared the grouping.
+      pass(choose(arrivals.getFirst()), arrivals, next);
+      return;
+    }
+    Map<ReadBarrier, List<R>> batches = new LinkedHashMap<>();
+    for (R read : arrivals) {
+      batches.computeIfAbsent(choose(read), _ -> new ArrayList<>()).add(read);
+    }
+    batches.forEach((barrier, batch) -> pass(barrier, batch, next));
+  }
+
+  private static <R extends Read> void pass(
+      ReadBarrier barrier, List<R> batch, Consumer<List<R>> next) {
+    barrier.pass(hasPassed -> {
+      if (!hasPassed) {
+        batch.forEach(read -> read.source = ReadSource.NONE);
+      }
+      next.accept(batch);
+    });
+  }
+
+  private ReadBarrier choose(Read read) {
+    QueryCall call = read.call;
+    int shard = call.route.getShard();
+    int era = Math.max(call.era, shards.directory().era(shard));
+    HotDatabases led = host.leaderHere(shard, era);
+    if (led == null) {
+      Copy copy = call.mayUseCopy ? copies.open(call.route, era) : null;
+      if (copy == null) {
+        return ReadBarrier.SHUT;
+      }
+      read.source = copy;
+      if (!read.hasRun) {
+        copy.count(call.edgeNode);
+      }
+      return copy;
+    }
+    DatabaseObject object;
+    try {
+      // An object that is open now has all that its leader has acknowledged, until it stops.
+      object = led.leader.openObject(call.route);
+    } catch (Failure heldBackOrRefused) {
+      return ReadBarrier.SHUT;
+    }
+    read.source = object.readSource();
+    if (read.hasRun) {
+      return led.quorum;
+    }
+    host.count(call, object.database());
+    Replica replica = led.leader.replica();
+    return replica.leadsAlone() || replica.isConfirmedBy(call.edgeNode, call.testimony)
+        ? ReadBarrier.OPEN
+        : led.quorum;
+  }
+}
