@@ -27,7 +27,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Remembers how far each shard has come, on a disk that is not the shard's, so that a shard whose
@@ -45,11 +44,11 @@ public final class Witness implements ShardSightings {
   private static final Duration PERIOD = Duration.ofSeconds(1);
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(2);
 
-  /** The answers of several sites share a write and a sync. */
-  private static final Duration SAVE_DELAY = Duration.ofMillis(100);
-
-  /** But only the sequencer may have seen a create, and its node may fail along with the shard. */
-  private static final Duration SAVE_PAUSE = Duration.ofMillis(10);
+  /**
+   * Sightings that come together share a sync. The first does not wait, since only the sequencer
+   * may have seen a create, and its node may fail along with the shard.
+   */
+  private static final Duration SYNC_PAUSE = Duration.ofMillis(100);
 
   private static final char TAG = 'W';
 
@@ -59,15 +58,14 @@ public final class Witness implements ShardSightings {
   private final Gateways gateways;
   private final Counter pollsTaken;
   private final Map<Integer, Sighting> sightings = new HashMap<>();
-  private final SharedRun<Void> saves;
-  private Batch unsaved = new Batch();
+  private final SharedRun<Void> syncs;
 
   public Witness(NodeContext context) {
     this.witnesses = new Witnesses(context);
     this.context = context;
     this.polls = new SitePolls(context, HostPoll.newBuilder().setSightingsOnly(true).build());
     this.gateways = Gateways.fromCentre(context);
-    this.saves = new SharedRun<>(context.loop(), SAVE_PAUSE, this::save);
+    this.syncs = new SharedRun<>(context.loop(), SYNC_PAUSE, context.store()::syncUnhurried);
     this.pollsTaken = context.metrics().counter("flotilla.witness.polls");
   }
 
@@ -96,7 +94,6 @@ public final class Witness implements ShardSightings {
     Stamp next = successor.getStamp();
     if (last.equals(sighted) ? !next.equals(last) : isLaterInTerm(next, last)) {
       keep(successor);
-      saveNow();
     }
   }
 
@@ -122,9 +119,6 @@ public final class Witness implements ShardSightings {
       }
       Sighting last = sightings.get(reported.getShard());
       if (last == null || isLaterInTerm(reported.getStamp(), last.getStamp())) {
-        if (unsaved.isEmpty()) {
-          context.loop().schedule(SAVE_DELAY, this::saveNow);
-        }
         keep(reported);
       } else if (!reported.getStamp().equals(last.getStamp())) {
         check(leader.getHost(), last);
@@ -149,16 +143,7 @@ public final class Witness implements ShardSightings {
   private void keep(Sighting sighting) {
     sightings.put(sighting.getShard(), sighting);
     byte[] key = new Key().tag(TAG).int32(sighting.getShard()).bytes();
-    unsaved.put(Space.CONTROL, key, sighting.toByteArray());
-  }
-
-  private void saveNow() {
-    Futures.on(context.loop(), saves.join(), _ -> {});
-  }
-
-  private CompletableFuture<Void> save() {
-    context.store().write(unsaved);
-    unsaved = new Batch();
-    return context.store().syncUnhurried();
+    context.store().write(new Batch().put(Space.CONTROL, key, sighting.toByteArray()));
+    Futures.on(context.loop(), syncs.join(), _ -> {});
   }
 }

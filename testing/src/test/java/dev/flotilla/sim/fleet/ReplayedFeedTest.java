@@ -89,6 +89,7 @@ class ReplayedFeedTest {
   @Test
   void norIsOneAfterWhichTheCentreLosesPowerToo() {
     world.network().dropIf(it -> it.body() instanceof HostPoll poll && poll.getSightingsOnly());
+    world.runFor(ofSeconds(1));
     Database written = createAndWrite();
     world.runFor(ofMillis(30));
 
