@@ -17,7 +17,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.limits.MemoryBudget;
-import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.object.port.ObjectMemory;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
 import java.net.URI;

@@ -5,7 +5,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.MemoryBudget;
-import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.object.port.ObjectMemory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.lang.management.ManagementFactory;

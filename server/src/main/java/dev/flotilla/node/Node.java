@@ -26,7 +26,7 @@ import dev.flotilla.node.cpu.CpuShare;
 import dev.flotilla.node.cpu.HomeCore;
 import dev.flotilla.node.cpu.Niceness;
 import dev.flotilla.node.cpu.SqlWorkers;
-import dev.flotilla.object.ObjectMemory;
+import dev.flotilla.object.port.ObjectMemory;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Descriptors;

@@ -11,7 +11,7 @@ import dev.flotilla.edge.audit.AuditLog;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;

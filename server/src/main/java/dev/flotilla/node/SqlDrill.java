@@ -4,8 +4,8 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.node.cpu.BulkThreads;
-import dev.flotilla.object.ScratchDatabase;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
+import dev.flotilla.object.session.ScratchDatabase;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session;

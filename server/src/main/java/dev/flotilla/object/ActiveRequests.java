@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.Mode;
+import dev.flotilla.object.port.UsageGate;
+import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

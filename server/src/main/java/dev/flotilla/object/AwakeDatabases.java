@@ -1,6 +1,12 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.port.Insights;
+import dev.flotilla.object.port.ObjectMemory;
+import dev.flotilla.object.port.ReadSource;
+import dev.flotilla.object.port.ShardPort;
+import dev.flotilla.object.port.TurnRunners;
+import dev.flotilla.object.session.StoredView;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sqlite.Sqlite;

@@ -1,6 +1,9 @@
 package dev.flotilla.object;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.version.Commit;
+import dev.flotilla.object.version.Version;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.HashSet;
 import java.util.Set;

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.ShardPort.LargeCommit;
+import dev.flotilla.object.port.ShardPort.LargeCommit;
+import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.version.Commit;
+import dev.flotilla.object.version.Spill;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

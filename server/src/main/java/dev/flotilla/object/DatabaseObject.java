@@ -1,6 +1,15 @@
 package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.object.port.Activity;
+import dev.flotilla.object.port.DatabaseView;
+import dev.flotilla.object.port.ReadSource;
+import dev.flotilla.object.port.ShardPort;
+import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.session.StoredView;
+import dev.flotilla.object.version.Commit;
+import dev.flotilla.object.version.WorkingCopy;
+import dev.flotilla.object.version.WriteLock;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.JobVisit;

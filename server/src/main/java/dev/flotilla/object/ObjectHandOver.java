@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

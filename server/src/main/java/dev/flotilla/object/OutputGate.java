@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.object.session.OpenDatabase;
 import java.util.ArrayDeque;
 import java.util.Deque;
 

@@ -1,6 +1,9 @@
 package dev.flotilla.object;
 
 import com.google.common.collect.Iterables;
+import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.version.Commit;
+import dev.flotilla.object.version.Version;
 import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

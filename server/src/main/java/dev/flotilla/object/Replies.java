@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
+import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.session.StoredView;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Completion;

@@ -1,5 +1,6 @@
 package dev.flotilla.object;
 
+import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;

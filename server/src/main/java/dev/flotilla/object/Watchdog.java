@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;

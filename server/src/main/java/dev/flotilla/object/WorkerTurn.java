@@ -1,5 +1,7 @@
 package dev.flotilla.object;
 
+import dev.flotilla.object.port.Activity;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 

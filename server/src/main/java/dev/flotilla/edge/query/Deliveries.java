@@ -2,7 +2,7 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.runtime.NumberedTable;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.QueryPort;

@@ -1,7 +1,7 @@
 package dev.flotilla.host.copy;
 
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sqlite.Sqlite;
 import java.util.concurrent.CompletableFuture;

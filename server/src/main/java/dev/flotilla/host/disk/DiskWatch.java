@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.collect.Comparators;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.state.ShardState;
-import dev.flotilla.object.ShardPort.LargeCommit;
+import dev.flotilla.object.port.ShardPort.LargeCommit;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Caches;
@@ -143,7 +143,7 @@ public final class DiskWatch {
   }
 
   /**
-   * See {@link dev.flotilla.object.ShardPort#claimDisk}. Once a disk has no room for growth,
+   * See {@link dev.flotilla.object.port.ShardPort#claimDisk}. Once a disk has no room for growth,
    * commits that are none, such as deletes, may together take as much as they will leave free.
    */
   public boolean claim(Object sender, List<String> hosts, LargeCommit commit) {

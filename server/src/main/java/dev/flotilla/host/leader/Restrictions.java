@@ -2,7 +2,7 @@ package dev.flotilla.host.leader;
 
 import dev.flotilla.host.disk.DiskWatch;
 import dev.flotilla.host.state.ShardState;
-import dev.flotilla.object.ShardPort.LargeCommit;
+import dev.flotilla.object.port.ShardPort.LargeCommit;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;

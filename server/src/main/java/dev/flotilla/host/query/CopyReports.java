@@ -11,7 +11,7 @@ import dev.flotilla.host.usage.Billing;
 import dev.flotilla.host.usage.Origins;
 import dev.flotilla.host.usage.SlowStatements;
 import dev.flotilla.limits.Served;
-import dev.flotilla.object.Insights;
+import dev.flotilla.object.port.Insights;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.transport.Network;

@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.DatabaseView;
-import dev.flotilla.object.ReadSource;
+import dev.flotilla.object.port.DatabaseView;
+import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.connection.SchemaMemo;

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
 import dev.flotilla.limits.Served;
-import dev.flotilla.object.Activity;
+import dev.flotilla.object.port.Activity;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

@@ -2,8 +2,8 @@ package dev.flotilla.host.read;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
-import dev.flotilla.object.Activity;
-import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.port.Activity;
+import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.sql.connection.Backing;

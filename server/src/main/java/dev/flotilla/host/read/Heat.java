@@ -2,7 +2,7 @@ package dev.flotilla.host.read;
 
 import com.google.common.collect.LinkedHashMultiset;
 import com.google.common.collect.Multiset;
-import dev.flotilla.object.Activity;
+import dev.flotilla.object.port.Activity;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;

@@ -2,7 +2,7 @@ package dev.flotilla.host.read;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;

@@ -3,7 +3,7 @@ package dev.flotilla.host.read;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.read.News;

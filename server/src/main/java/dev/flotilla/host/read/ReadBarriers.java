@@ -1,7 +1,7 @@
 package dev.flotilla.host.read;
 
 import dev.flotilla.object.DatabaseObject;
-import dev.flotilla.object.ReadSource;
+import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure;

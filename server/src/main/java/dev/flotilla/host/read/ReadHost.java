@@ -1,6 +1,6 @@
 package dev.flotilla.host.read;
 
-import dev.flotilla.object.UsageGate;
+import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Testimony;

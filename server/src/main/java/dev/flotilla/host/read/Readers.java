@@ -6,7 +6,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.object.AwakeDatabases;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Loop;

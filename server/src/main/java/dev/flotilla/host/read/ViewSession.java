@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.DatabaseView;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.DatabaseView;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.pages.Header;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.read.NewsDesk;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Configuration;

@@ -10,7 +10,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
-import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;

@@ -4,8 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.Activity;
-import dev.flotilla.object.UsageGate;
+import dev.flotilla.object.port.Activity;
+import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FleetLevel;

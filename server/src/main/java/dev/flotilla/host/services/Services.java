@@ -7,7 +7,7 @@ import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.host.history.HourClock;
 import dev.flotilla.host.history.Retention;
 import dev.flotilla.object.AwakeDatabases;
-import dev.flotilla.object.UsageGate;
+import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Meter;

@@ -8,7 +8,7 @@ import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.Strain;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.runtime.netty.NettyLoop;
 import io.micrometer.core.instrument.MeterRegistry;
 import java.time.Duration;

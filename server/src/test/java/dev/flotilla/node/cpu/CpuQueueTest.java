@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.runtime.netty.NettyLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -15,7 +15,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.node.Roles;
-import dev.flotilla.object.TurnRunners;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;

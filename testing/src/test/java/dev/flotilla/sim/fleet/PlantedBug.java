@@ -82,7 +82,7 @@ enum PlantedBug {
       "private long lineage; CompletableFuture<Void> left = completedFuture(null);"),
   READ_SKIPS_ITS_BARRIER("host/read/ReadEngine", "led != null && led.leadsAlone()", "led != null"),
   READ_PASSES_A_FAILED_BARRIER("host/read/ReadBarriers", "!hasPassed", "false"),
-  READ_IGNORES_A_STOPPED_OBJECT("object/StoredView", "database.stopped == null", "true"),
+  READ_IGNORES_A_STOPPED_OBJECT("object/session/StoredView", "database.stopped == null", "true"),
   READ_JOINS_A_QUESTION_ALREADY_SENT(
       "host/read/ReadCopy", "new Waiter(lastAsked + 1,", "new Waiter(lastAnswered + 1,"),
   COPY_KEEPS_AN_OLD_PAGE(
@@ -161,7 +161,7 @@ enum PlantedBug {
       "else { request.dependOn(connection.seenVersion());",
       "else { request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
-      "object/WorkingCopy",
+      "object/version/WorkingCopy",
       "Page page = version.unstored(number); if (page == null) { // A part",
       "Page page = head.unstored(number); if (page == null) { // A part"),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
@@ -173,7 +173,7 @@ enum PlantedBug {
       "object/DatabaseObject",
       "request.firstCommit <= lastVersion ? Replies.unknown(cause) : cause",
       "cause"),
-  STALE_SNAPSHOT_WRITES("object/SessionView", "snapshot != latest", "false"),
+  STALE_SNAPSHOT_WRITES("object/session/SessionView", "snapshot != latest", "false"),
   EDGE_RESENDS_BLINDLY("edge/query/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/sequencer/Sequencer",

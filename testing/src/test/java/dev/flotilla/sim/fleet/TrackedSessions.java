@@ -1,7 +1,7 @@
 package dev.flotilla.sim.fleet;
 
 import com.google.common.collect.MapMaker;
-import dev.flotilla.object.DatabaseView;
+import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Libc;
 import dev.flotilla.runtime.SqlThread;

@@ -8,7 +8,7 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.LostTransaction;
-import dev.flotilla.object.PipelinePeek;
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.BatonMarks.Tracking;
 import dev.flotilla.runtime.Buffer;

@@ -1,0 +1,52 @@
+package dev.flotilla.object.session;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.port.TurnRunners;
+import dev.flotilla.sql.pipeline.Session;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** A node's idle connections. The one used last is used next, so it is in the processor's cache. */
+public final class SessionViews {
+  private static final int MAX_IDLE = 512;
+
+  private final Session.Factory sessions;
+  private final TurnRunners workers;
+  private final NodeContext context;
+  private final Deque<SessionView> idle = new ArrayDeque<>();
+
+  public SessionViews(Session.Factory sessions, TurnRunners workers, NodeContext context) {
+    this.sessions = sessions;
+    this.workers = workers;
+    this.context = context;
+  }
+
+  public SessionView take(OpenDatabase database) {
+    SessionView connection = idle.pollLast();
+    if (connection == null) {
+      return open(database);
+    }
+    connection.moveTo(database);
+    return connection;
+  }
+
+  /** For any thread. */
+  SessionView open(OpenDatabase database) {
+    return new SessionView(sessions, context.background(), database);
+  }
+
+  /** Takes back one whose session has been reset. */
+  public void recycle(SessionView connection) {
+    if (idle.size() < MAX_IDLE) {
+      idle.addLast(connection);
+    } else {
+      connection.session.close();
+    }
+  }
+
+  /** On a worker, since it may have much to roll back. No turn may be running. */
+  public void close(SessionView connection) {
+    connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
+    workers.of(connection.tenant()).execute(connection.session::close);
+  }
+}

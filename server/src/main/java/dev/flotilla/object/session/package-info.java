@@ -1,0 +1,2 @@
+/** The databases that SQL sessions see. */
+package dev.flotilla.object.session;

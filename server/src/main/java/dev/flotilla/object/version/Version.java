@@ -1,0 +1,121 @@
+package dev.flotilla.object.version;
+
+import dev.flotilla.change.TableChanges;
+import dev.flotilla.pages.Page;
+import dev.flotilla.sql.connection.SchemaMemo;
+import dev.flotilla.wire.pages.Revision;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A database as one commit left it. Until that commit is stored, the version holds the pages that
+ * it changed and a link to the one before, so a commit that is dropped leaves nothing to undo.
+ * Thread-safe.
+ */
+public final class Version {
+  /** What one database may have on its way to the log before its writers wait. */
+  static final long DATABASE_BACKLOG_BYTES = 16L << 20;
+
+  /**
+   * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
+   * page that {@link #isSpilled} is in {@code spill}.
+   */
+  public record Changes(
+      Version previous, int[] numbers, Page[] pages, int count, @Nullable Spill spill) {}
+
+  private static final byte[] NO_BYTES = {};
+
+  public final long number;
+  public final int pageCount;
+
+  /** See {@link dev.flotilla.pages.DeleteCeiling}. */
+  public final int deleteCeiling;
+
+  /** Its time may be put later, until its commit is given to the log. */
+  public volatile Revision revision;
+
+  /** See {@link dev.flotilla.sql.connection.Backing#contentId}. */
+  public final long contentId;
+
+  public final SchemaMemo schema;
+
+  /**
+   * What it holds until it is stored. A commit that changes rows but no page still takes a log
+   * entry, so it weighs as one page. One that has spilled holds back only its own database.
+   */
+  public final long weightBytes;
+
+  /** What its commit has on disk, if that was too large for memory. */
+  public final @Nullable Spill spill;
+
+  /**
+   * The last version up to this one that changed page 1, as far as is known. Every commit looks for
+   * that page and few change it, so each would otherwise search all that are not stored yet.
+   */
+  private final Version ofFirstPage;
+
+  /** The start of page 1, once somebody has read it. */
+  public volatile byte @Nullable [] header;
+
+  /** What its commit has changed. */
+  public volatile TableChanges tables = TableChanges.UNKNOWN;
+
+  /** Null once the store has them, and so all earlier ones too. */
+  public volatile @Nullable Changes changes;
+
+  Version(
+      Revision revision,
+      int deleteCeiling,
+      long contentId,
+      SchemaMemo schema,
+      @Nullable Changes changes) {
+    this.deleteCeiling = deleteCeiling;
+    this.number = revision.getVersion();
+    this.pageCount = revision.getPageCount();
+    this.revision = revision;
+    this.contentId = contentId;
+    this.schema = schema;
+    this.changes = changes;
+    this.ofFirstPage =
+        changes == null || (changes.count > 0 && changes.numbers[0] == 1)
+            ? this
+            : changes.previous.ofFirstPage;
+    this.spill = changes == null ? null : changes.spill;
+    long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
+    this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
+  }
+
+  /** Stands in for a page whose bytes are on disk. */
+  static Page spilled(long version, int chainCost) {
+    return new Page(version, NO_BYTES, chainCost, false);
+  }
+
+  static boolean isSpilled(Page page) {
+    return page.bytes().length == 0;
+  }
+
+  /** The page, if the last commit that changed it is not stored yet. See {@link #isSpilled}. */
+  @Nullable Page unstored(int page) {
+    return unstored(page, /* fetches= */ false);
+  }
+
+  /** The same with its bytes, for which it may wait for the disk. */
+  public @Nullable Page fetchUnstored(int page) {
+    return unstored(page, /* fetches= */ true);
+  }
+
+  private @Nullable Page unstored(int page, boolean fetches) {
+    for (Changes at = (page == 1 ? ofFirstPage : this).changes;
+        at != null;
+        at = at.previous.changes) {
+      int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
+      if (index >= 0) {
+        Page found = at.pages[index];
+        return fetches && at.spill != null && isSpilled(found)
+            ? at.spill.readPage(page, found.chainCost())
+            : found;
+      }
+    }
+    return null;
+  }
+}
