@@ -157,6 +157,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Pacing large writes](pacing-large-writes.md)
 - [Telling a starved host from a busy one](starved-hosts.md)
 - [Asking the witnesses before a vote](asking-the-witnesses.md)
+- [What a replica may conclude from disks that could all be old](old-disks.md)
 - [Five failures that nobody had explained](unexplained-failures.md)
 - [What the fixes since 0.4.0 cost](cost-of-fixes.md)
 - [Guards in replicas](guards-in-replicas.md)

@@ -23,7 +23,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A new leader let deletes double a blocked database again](delete-allowance-starts-again.md) | B15 | fixed | `DeleteAllowanceTest`, `DeleteCeilingTest` | A delete that needs over 64 pages beyond the size at which its database was blocked gets `BLOCKED`. A large delete from a full-text index can. Level 6 has a flag in a commit and a field in a volume. |
 | [A small entry made a narrow link seem wide, and changes got 504](narrow-link-seems-wide.md) | C5 | fixed | `LinkQueueTest`, and the last test of `e2e/src/bad-links.alone.ts` | a link's window grows a little more slowly. Not timed |
 | [One lost disk loses a whole shard, since both followers have deleted their states for snapshots](both-followers-drop-their-states.md) | B8, D1, F3, F10 | fixed | `SecondStateTest`. `RandomFaultsTest` checks `Redundancy` after every event, unless a disk has already been lost and not yet refilled. | While one member has no sound state and another is away, the leader cuts no log, and the absentee keeps its vote. A second full member waits for the first one's snapshot. No format changes. |
-| [A node on an old disk led a shard beside its true leader](old-disk-revives-removed-member.md) | B9 | open | `RandomFaultsTest.anOldDiskWinsNoVoteFromARemovedMember` and `norDoesItWhereHealingsNameTheirHeirs`, expected to fail | none |
+| [A node on an old disk led a shard beside its true leader](old-disk-revives-removed-member.md) | B9 | fixed, but for a limit | `FormerMembersTest`, `RestartRuleTest.norDoTwoFormerMembersOnAnOldDiskAndAnEmptyOne`, and seed 34 of `RandomFaultsTest` | A replica on an empty or old disk whose shard has no leader waits for a quorum of routing replicas. A placement grows by a membership, which edges do not get. |
 | [Writes that a fleet's restore brought back were not counted, if their database had just moved](restored-writes-uncounted.md) | B11 | fixed | `OverrideTest.writesThatAShardHasLostAfterAMoveTookThemAreCountedOnce`, `UncountedStaysTest` | After an override or a restore, the ledger asks each account's shards once more. If it finds a gap, it asks every shard twice. Level 6 has a call and a command. |
 | [On lossy links, a change can get 504 though nothing is down](change-times-out-on-lossy-links.md) | D9 | open | None shows it each time. `bin/soak --seed 151603 --site-delay 30 --loss 2 --minutes 5` showed it. | none |
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
@@ -70,7 +70,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A Kysely migration that rebuilt a table deleted its children](kysely-migration-deletes-children.md) | P1 | fixed | `DroppedParentsTest`, `ForeignKeysOffTest`, `e2e/src/orms/foreign-keys.ts` | a lone `PRAGMA foreign_keys = OFF` is refused, and so is a teardown that drops a parent first in autocommit. Such programs need a token with the keys off. |
 | [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | fixed | `e2e/src/push-merge.test.ts`; `PushTest` | see [the design](../accepting-pushes.md) |
-| [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | partly fixed | `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail | Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both. |
+| [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | fixed, but for a limit | `RoutingTest.soAreThoseWhoseMachinesHaveRebooted` and the two tests beside it | If most routing replicas reboot during a central outage, lists, unknown names and API tokens get 503 until the centre is back. |
 | [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
 | [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
@@ -86,7 +86,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [History went before its period, though the disk had room](history-bound-in-bytes.md) | U25 | fixed, but for a limit | `HistoryTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, `HistoryBoundsTest` and `limits.test.ts` | An account that rewrites much now fills up to a quarter of a disk, so its shard's snapshots, scrubs and backups and its databases' moves are larger. Not timed. |
 | [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | a limit | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
 | [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
-| [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for the limit below | `CatalogEraTest` | a query to a shard that has ever been overridden or restored carries 6 more bytes |
+| [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for a limit | `CatalogEraTest` | A query to a shard that has ever been overridden or restored carries 6 more bytes. A host that restarts while another member is down waits for a quorum of routing replicas. |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | a stated limit | `WriteLockTest.oneThatRunsOutOfTimeBehindManyTransactionsIsToldSo` and `aTurnTakesUnderAMillisecondMoreThanTwoReadsWould`; for the limit, `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | fixed, but for a limit | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
 | [A voter that was elected just after its snapshot left a gap in the backup](refilled-leader-leaves-gap.md) | O27, O30 | fixed, but for a limit | `LeaderLogTest.refilledMemberThatIsElectedAtOnceHasWhatTheBackupStillLacks`, `refillGoesOnAfterARestartBetweenItsSnapshotAndThoseEntries`, `RandomFaultsTest.staysSafeAndHealsWhileABackupLags`, `LeaderLogTest.refilledMemberThatIsShortOfRoomLeavesNoGapEither`, `refillWaitsForTheBackupIfThereIsNoRoomForWhatThatLacks`; for what is left, `refilledMemberWithNoRoomLeavesNoGapThoughTheBackupStaysAway`, expected to fail | With a backup, a voter's refill also copies the log that the backup lacks: some seconds of it, or up to 512 MiB while the backup's store is down. A voter with no room for that log is refilled up to 10 s later, and a new leader keeps the log that it took over for 10 s, however full its disk. Not timed. |
@@ -104,7 +104,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
 | [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
-| [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. |
+| [A shard on old disks deleted confirmed branches, and made confirmed databases again empty](old-disks-replay-the-feed.md) | B8, C32 | fixed, but for a limit | `ReplayedFeedTest`, `YoungDatabaseTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneThatNotEvenTheSequencerHasSeenCommitted`, expected to fail | An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. After a power cut, a create that was under way gets 503 until the centre is back. |
 | [The catalog's backup got a gap after 30 s without its store](catalog-gap-despite-room.md) | The backup gets a gap only once there is no room for the log that it lacks | partly fixed | `TrimmingTest.theSequencerKeepsWhatTheBackupLacksUntilThatHasIt` and `soDoesTheNextSequencer`; for what is left, `evenIfItWasAwayAndHasHadToCopyTheCatalog`, expected to fail | While the store is away, each control node's disk holds up to a million more entries. A checkpoint has one more field, which release 0.4.0 ignores. |
 | [With the embedded store, a control process that was paused in a write blocked its standby](known-embedded-store-paused-writer.md) | none listed; known bug 4.11 | fixed | `SqliteCatalogStoreTest.aStandbyTakesOverFromAProcessThatIsPausedInAWrite`, `e2e/src/paused-control.test.ts` | such a takeover takes 2 s longer than another, and the time to copy the store. `catalog.db` is a link afterward. Each operation on an embedded store looks at that name twice |
 | [The operator's job failed in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | fixed | `SuspendedAccountTest.theOperatorsJobStillRuns` and `theOperatorCanRetryWhatTheSuspensionFailed` | The fix needs level 5. |

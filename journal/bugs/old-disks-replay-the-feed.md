@@ -2,8 +2,8 @@
 
 - **Promise:** B8, C32
 - **State:** fixed, but for a limit
-- **Test:** `ReplayedFeedTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneFromTheLastMoment`, expected to fail
-- **Cost:** An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted.
+- **Test:** `ReplayedFeedTest`, `YoungDatabaseTest`, `host.copy.CopiesTest.norIsABranchOfALostCommitMadeFromThatOne`; for what is left, `ReplayedFeedTest.norIsOneThatNotEvenTheSequencerHasSeenCommitted`, expected to fail
+- **Cost:** An unconfirmed branch of a commit that an override gave up is marked as lost, and must be deleted. After a power cut, a create that was under way gets 503 until the centre is back.
 
 An independent test showed both on real processes. Two disks were set back, and the shard had a leader for a moment before a witness halted it.
 
@@ -28,3 +28,6 @@ The override then marks such branches as lost (`norIsABranchOfATemplatesLostCopy
 
 **Left, with proof.** If no witness that saw the create is in reach, and the catalog has not yet noted its delivery, a routing replica has it made anew. The shard's other databases give old data then too.
 All that is in reach looks as it does after a power cut that came just before the delivery. There the create must be made without the centre, or its account's lists would fail for the whole outage.
+
+**The third fix.** That proof was wrong, since creates and lists may be refused during a central outage. [An unsure shard takes creates only from a sequencer.](../old-disks.md#young-databases)
+What is left is a create whose commit not even the sequencer has on disk.

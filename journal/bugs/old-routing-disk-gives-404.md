@@ -1,9 +1,9 @@
 # Routing replicas on old disks gave false 404s, and revived a revoked API token
 
 - **Promise:** C2, C8, K4, S10
-- **State:** partly fixed
-- **Test:** `RoutingTest.replicasThatKnowTheirDisksToBeOldAreSureOfNothingUntilTheyAreRefilled` and `andEmptyOnesThatCopyAnOldOne`; for what is left, `soAreThoseWhoseMachinesHaveRebooted`, expected to fail
-- **Cost:** Such replicas give 503 for lists, unknown names and API tokens until the centre is back. A status has one more field and a store one more note, and release 0.4.0 ignores both.
+- **State:** fixed, but for a limit
+- **Test:** `RoutingTest.soAreThoseWhoseMachinesHaveRebooted` and the two tests beside it
+- **Cost:** If most routing replicas reboot during a central outage, lists, unknown names and API tokens get 503 until the centre is back.
 
 The tester of the core found it in its record. During a central outage, a fleet's only routing replica started on an old disk. A live database got 404, and a revoked API token minted a token that wrote. Three old disks of three did the same.
 
@@ -16,3 +16,6 @@ Only the central store has seen a revocation, so nothing in reach tells the two 
 
 **A second fix.** The tester of the first found that two empty replicas copied the log of an old one, and then vouched for it. A replica that has never counted now takes the note itself if any peer that it recovers from has one.
 Its first complete round clears the note, so it costs nothing beside a read quorum of good replicas. The test failed before. Replicas that have only rebooted do not take it, or one old disk would stop two good ones until the centre was back.
+
+**The third fix.** The proof under "Left" was wrong: after a power cut only queries must work without the centre, and not 404s or lists. So [every replica that recovers without a read quorum of sure peers is unsure](../old-disks.md#routing-replicas).
+That one rule replaces both fixes above. A group's token that was rotated since can still work again, because queries with it must go on.

@@ -25,3 +25,5 @@ The same holds for disks that lie about `fsync` in a power loss everywhere. [Liv
 Routing replicas do not use the note.
 
 **The second fix.** "Nothing that remains records the write" was true only of the shard's own disks. The control nodes now [witness](../witness.md) each shard, and it halts.
+
+**The third fix.** A [second mark](../old-disks.md#the-second-mark) on another disk outlasts the reboot, and two voters that have both rebooted wait longer for a witness.

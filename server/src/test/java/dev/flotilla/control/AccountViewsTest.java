@@ -2,9 +2,11 @@ package dev.flotilla.control;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Account;
@@ -21,6 +23,7 @@ import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -168,6 +171,22 @@ class AccountViewsTest {
     AccountQuery query = AccountQuery.newBuilder().setId(fresh.getId()).build();
     assertThat(world.await(rig.call("site-1-a", RoutingCalls.ACCOUNT, query)).getAccount())
         .isEqualTo(fresh);
+  }
+
+  /** The replicas hold just what they would after a power cut, when queries must go on. */
+  @Test
+  @ExpectedToFail("the generation that edges are given")
+  void aRotationOutlivesOldDisksEverywhereWithoutTheCentre() {
+    List<Machine> replicas = rig.replicas.stream().map(world::machine).toList();
+    List<Image> copies = replicas.stream().map(it -> it.disk().copy()).toList();
+    world.await(rotate());
+    killCentre();
+    replicas.forEach(Machine::crash);
+    replicas.forEach(it -> it.disk().restore(copies.get(replicas.indexOf(it))));
+    replicas.forEach(Machine::restart);
+    rig.runSeconds(5);
+
+    assertThat(cachedGeneration("site-1-a")).as("the generation that edges are given").isOne();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -69,6 +70,25 @@ class CatalogEraTest {
         .anyMatch(it -> it.contains("waits to hear from " + b.name()));
   }
 
+  /** With a's left disk they are a quorum, and all see just what a plain restart would show. */
+  @Test
+  @ExpectedToFail("not to contain")
+  void norIfTheRoutingReplicasInReachHaveMissedTheOverrideToo() {
+    List<Machine> unaware =
+        shard.fleet.edges().stream()
+            .filter(it -> !List.of(a, b, c, shard.client).contains(it))
+            .limit(2)
+            .toList();
+    overrideAndKeepOnlyDisksFromBefore(unaware);
+    List<Machine> side = Stream.concat(Stream.of(a, c), unaware.stream()).toList();
+    shard.world.network().isolate(side.stream().map(Machine::name).toArray(String[]::new));
+
+    side.forEach(Machine::restart);
+    shard.runSeconds(10);
+
+    assertThat(rolesOfAAndC()).doesNotContain("leader");
+  }
+
   @Test
   void aPlainRestartBesideAMemberThatIsDownNeedsOnlyTheRoutingReplicas() {
     shard.write(3);
@@ -131,14 +151,19 @@ class CatalogEraTest {
     assertThat(Stream.of(a, b, c).map(shard::eraAt)).containsOnly(0L);
   }
 
-  /** The machine that a has left still has its mark, so a trusts that disk. */
   private void overrideAndKeepOnlyDisksFromBefore() {
+    overrideAndKeepOnlyDisksFromBefore(List.of());
+  }
+
+  /** The machine that a has left still has its mark, so a trusts that disk. */
+  private void overrideAndKeepOnlyDisksFromBefore(List<Machine> alsoDown) {
     shard.write(3);
     c.crash();
     a.crash();
     Runnable moveBack = a.disk().moveElsewhere();
     a.restart();
     shard.runSeconds(8);
+    alsoDown.forEach(Machine::crash);
     shard.world.await(shard.override());
     shard.write(5);
     shard.runSeconds(3);
