@@ -225,7 +225,9 @@ describe("a fleet that is lost", () => {
     const other = await cluster.newAccount();
     const rotated = await other.create("rotated", TABLE);
     const last = await other.create("last", TABLE);
-    const imported = await other.create("imported");
+    // A restore brings back what was deleted within 2 s of the backup's end, or in the same upload.
+    await backedUp(cluster);
+    await sleep(2_000);
     await backedUp(cluster);
     // One of two changes in a row would wait 4 s for its upload.
     ok(await other.call("/groups/default/auth/rotate", { method: "POST" }));
@@ -236,14 +238,7 @@ describe("a fleet that is lost", () => {
     await eventually(async () =>
       ok(await other.call("/databases", { body, headers: { "Idempotency-Key": "rename" } })),
     );
-    const renamedToken = (await other.api().databases.createToken("renamed")).jwt;
     await eventually(async () => ok(await other.tryDelete("last", "rename")));
-    const upload = await fetch(`${imported.url()}v1/upload`, {
-      method: "POST",
-      headers: { authorization: `Bearer ${imported.token}` },
-      body: "CREATE TABLE t (x); INSERT INTO t VALUES (7);",
-    });
-    assert.equal(upload.status, 200);
     await Promise.all(cluster.nodes.map((node) => node.kill()));
 
     const safe = join(cluster.dir, "safe");
@@ -262,9 +257,11 @@ describe("a fleet that is lost", () => {
       401,
     );
     await assertGone(new Database(otherHeir, last.name, last.id, last.token));
-    assert.deepEqual(await new Database(otherHeir, "renamed", "", renamedToken).column(ROWS), [1]);
-    const copy = new Database(otherHeir, imported.name, imported.id, imported.token);
-    assert.deepEqual(await copy.column("SELECT x FROM t"), [7]);
+    const recovered = `last-recovered-${last.id.slice(0, 8)}`;
+    const unblock = { method: "PATCH", body: { block_reads: false } };
+    ok(await otherHeir.call(`/databases/${recovered}/configuration`, unblock));
+    const source = new Database(otherHeir, recovered, "", await otherHeir.groupToken());
+    assert.deepEqual(await source.column(ROWS), [1]);
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });

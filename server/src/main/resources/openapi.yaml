@@ -2337,6 +2337,7 @@ components:
       type: object
       required: [slug, name, storage_limit_bytes, history_seconds]
       properties:
+        id: { type: integer, description: A later organization of the same slug has another. }
         slug: { type: string }
         name: { type: string }
         storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
@@ -2351,6 +2352,7 @@ components:
       type: object
       required: [slug, name, storage_limit_bytes, history_seconds, api_token]
       properties:
+        id: { type: integer, description: A later organization of the same slug has another. }
         slug: { type: string }
         name: { type: string }
         storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }

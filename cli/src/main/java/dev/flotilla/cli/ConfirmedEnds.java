@@ -37,6 +37,12 @@ final class ConfirmedEnds {
     this.mayBeDown = mayBeDown;
   }
 
+  /** Of a fleet that must be up. */
+  static ConfirmedEnds askedOf(ManagementClient admin) {
+    ManagementClient call = admin.at("status");
+    return new ConfirmedEnds(call::get, call.get(), /* mayBeDown= */ false);
+  }
+
   /**
    * The present of the fleet that writes a backup. That is the one in the target's folder, or else
    * the one at its URL.
@@ -72,7 +78,7 @@ final class ConfirmedEnds {
     return new Present(backup, _ -> NOTHING);
   }
 
-  private Optional<Position> of(int log) {
+  Optional<Position> of(int log) {
     if (log == BackupCalls.CATALOG_LOG) {
       return Optional.of(ofCatalog(status));
     }

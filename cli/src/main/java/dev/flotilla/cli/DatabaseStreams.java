@@ -30,6 +30,10 @@ final class DatabaseStreams implements AutoCloseable {
       this.status = status;
     }
 
+    int status() {
+      return status;
+    }
+
     boolean appliedNothing() {
       return status < 500 || status == 503;
     }
@@ -45,9 +49,13 @@ final class DatabaseStreams implements AutoCloseable {
   private final String token;
 
   DatabaseStreams(Target target, String name) throws IOException {
-    String slug = EdgeClient.segment(target.organization().slug());
-    this.base = target.edge().url().resolve("/db/" + slug + "/" + EdgeClient.segment(name) + "/");
-    this.token = target.databaseToken(name);
+    this(target.edge().url(), target.organization().slug(), name, target.databaseToken(name));
+  }
+
+  DatabaseStreams(URI edge, String slug, String name, String token) {
+    this.base =
+        edge.resolve("/db/" + EdgeClient.segment(slug) + "/" + EdgeClient.segment(name) + "/");
+    this.token = token;
   }
 
   /** {@code length} is 0 if it is not known. */

@@ -86,11 +86,9 @@ final class FleetCommand {
     String control = planned.topology().with(Role.CONTROL).getFirst().name();
     Path controlFolder = dir.resolve("nodes").resolve(control);
     if (fleet == null) {
-      fleet =
-          FleetRestore.prepare(
-              FleetFile.read(from.resolve(FleetFile.NAME)),
-              planned,
-              controlFolder.resolve(EmbeddedCatalog.RESTORED));
+      FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
+      fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
+      Recovery.planForFleet(lost, from, dir);
     } else {
       // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
       checkArgument(

@@ -82,9 +82,15 @@ final class LocalCluster {
   void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
     await(http, cluster, status -> status.hasNonNull("sequencer") && hasEveryReplica(status));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
-    new ShardRestores(
-            new ManagementClient(edge, "/admin/v1", cluster.adminToken()), /* acceptOlder= */ false)
-        .restoreAll();
+    ManagementClient admin = new ManagementClient(edge, "/admin/v1", cluster.adminToken());
+    ShardRestores restores = new ShardRestores(admin, folder.path(), /* acceptOlder= */ false);
+    restores.restoreAll();
+    try {
+      restores.recoverDeleted();
+    } catch (IOException e) {
+      // A failure would stop the nodes, which the remedy needs.
+      System.err.println("warning: " + e.getMessage());
+    }
   }
 
   /** Until its members answer, a shard that an earlier run restored seems to have no copy. */

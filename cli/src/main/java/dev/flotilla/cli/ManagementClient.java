@@ -84,7 +84,11 @@ record ManagementClient(EdgeClient edge, String path, String token) {
 
   /** Creates or deletes a database. An unknown outcome is settled by asking again with one key. */
   JsonNode idempotent(HttpMethod method, @Nullable JsonNode body) {
-    Map<String, String> key = Map.of("Idempotency-Key", UUID.randomUUID().toString());
+    return idempotent(method, body, UUID.randomUUID().toString());
+  }
+
+  JsonNode idempotent(HttpMethod method, @Nullable JsonNode body, String idempotencyKey) {
+    Map<String, String> key = Map.of("Idempotency-Key", idempotencyKey);
     Reply<JsonNode> first = send(method, key, body);
     for (int attempt = 1; attempt < ATTEMPTS && first.unknown(); attempt++) {
       Reply<JsonNode> again = send(method, key, body);

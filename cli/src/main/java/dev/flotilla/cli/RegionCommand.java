@@ -39,10 +39,13 @@ final class RegionCommand {
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
     JsonNode begun = begin(target.admin().at("regions", region, "restore"), to);
     List<Integer> shards = begun.path("shards").valueStream().map(JsonNode::asInt).toList();
-    Collection<JsonNode> answers =
-        new ShardRestores(target.admin(), /* acceptOlder= */ false).restore(shards);
+    ShardRestores restores =
+        new ShardRestores(target.admin(), target.dir(), /* acceptOlder= */ false);
+    Collection<JsonNode> answers = restores.restore(shards);
     target.print(
-        ManagementClient.object().putPOJO("shards", answers),
+        ManagementClient.object()
+            .putPOJO("shards", answers)
+            .putPOJO("recovered", restores.recoverDeleted()),
         "Restored %s shards in %s. `flotilla status` names what they have lost."
             .formatted(answers.size(), to));
   }

@@ -77,11 +77,13 @@ final class ShardCommand {
       throws IOException, InterruptedException {
     checkArgument(
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
-    ShardRestores restores = new ShardRestores(target.admin(), acceptOlder);
+    ShardRestores restores = new ShardRestores(target.admin(), target.dir(), acceptOlder);
     Collection<JsonNode> answers =
         shards == null ? restores.restoreAll() : restores.restore(shards);
     target.print(
-        ManagementClient.object().putPOJO("shards", answers),
+        ManagementClient.object()
+            .putPOJO("shards", answers)
+            .putPOJO("recovered", restores.recoverDeleted()),
         "Restored " + answers.size() + " shards. `flotilla status` names what they have lost.");
   }
 

@@ -2,8 +2,10 @@ package dev.flotilla.cli;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
+import dev.flotilla.backup.restore.LostSpan;
 import dev.flotilla.client.Reply;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
@@ -21,6 +23,7 @@ final class ShardRestores {
 
   private final ManagementClient admin;
   private final boolean acceptOlder;
+  private final Recovery recovery;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
   private final Map<Integer, JsonNode> answers = new TreeMap<>();
   private final Set<String> obstacles = new HashSet<>();
@@ -28,13 +31,17 @@ final class ShardRestores {
   private final Map<Integer, Reply.FailedException> failed = new TreeMap<>();
   private long progressNanos = System.nanoTime();
 
-  ShardRestores(ManagementClient admin, boolean acceptOlder) {
+  ShardRestores(ManagementClient admin, Path dir, boolean acceptOlder) {
+    this.recovery = new Recovery(dir, admin);
     this.acceptOlder = acceptOlder;
     this.admin = admin;
   }
 
   /** Gives the last answer for each shard. One that fails is reported once the others are done. */
-  Collection<JsonNode> restore(List<Integer> shards) throws InterruptedException {
+  Collection<JsonNode> restore(List<Integer> shards) throws IOException, InterruptedException {
+    List<Integer> empty = withoutCopy(admin.at("status").get());
+    List<Integer> lost = shards.stream().filter(this::isOpen).filter(empty::contains).toList();
+    List<LostSpan> planned = lost.isEmpty() ? List.of() : recovery.planFor(lost);
     try (ProgressBar progress = new ProgressBar("Restoring")) {
       while (shards.stream().anyMatch(this::isOpen)) {
         shards.stream().filter(this::isOpen).forEach(shard -> step(shard, progress));
@@ -48,11 +55,22 @@ final class ShardRestores {
         Thread.sleep(POLL);
       }
       if (!failed.isEmpty()) {
+        if (lost.stream().noneMatch(answers::containsKey)) {
+          recovery.cancel(planned);
+        }
         progress.say("These shards were not restored: " + Joiner.on(", ").join(failed.keySet()));
         throw failed.values().iterator().next();
       }
     }
     return restored.values();
+  }
+
+  /** The last step, which waits for the run that restores the last shard. See {@link Recovery}. */
+  List<JsonNode> recoverDeleted() throws IOException, InterruptedException {
+    // The copies may need any shard.
+    return recovery.isPlanned() && restored.keySet().containsAll(lostShards())
+        ? recovery.finish()
+        : List.of();
   }
 
   private boolean isOpen(int shard) {
@@ -115,6 +133,10 @@ final class ShardRestores {
       Thread.sleep(POLL);
       status = admin.at("status").get();
     }
+    return withoutCopy(status);
+  }
+
+  private static List<Integer> withoutCopy(JsonNode status) {
     return status
         .path("shards")
         .valueStream()

@@ -3,6 +3,7 @@ package dev.flotilla.cli;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.backup.archive.BackupSettings;
@@ -151,6 +152,7 @@ final class UpCommand implements Callable<Integer> {
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
         fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
+        Recovery.planForFleet(lost, requireNonNull(restore), folder.path());
         PrivateFiles.write(unfinished, new byte[0]);
       }
       isRestoring = fleet.restoredFrom() != null && FileChecks.exists(unfinished);

@@ -97,7 +97,6 @@ public final class Control {
   private @Nullable Epoch lastTerm;
   private boolean stopping;
   private Revocations revocations;
-  private boolean hasBackup;
 
   /** Calls wait for this while the node takes over by plan. Asking again would cost round trips. */
   private CompletableFuture<Void> hold = completedFuture(null);
@@ -179,11 +178,7 @@ public final class Control {
   /** See {@link Revocations}. */
   public void backUpRevocationsWith(Function<Duration, CompletableFuture<Boolean>> backUp) {
     revocations = new Revocations(context.loop(), backUp);
-    hasBackup = true;
     trimmer.keepForBackup();
-    if (active != null) {
-      active.databases.awaitBackupOfBranches();
-    }
   }
 
   /** The listener hears of each database that this node expires, with its account's slug. */
@@ -303,9 +298,6 @@ public final class Control {
       active =
           new ActiveSequencer(
               epoch, sequencer, births, operationsPerSecond, policy, witness::sighting);
-      if (hasBackup) {
-        active.databases.awaitBackupOfBranches();
-      }
       active.start(storeHorizon, onExpired);
       hold.complete(null);
     });

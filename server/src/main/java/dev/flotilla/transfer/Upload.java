@@ -11,7 +11,6 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.runtime.Window;
-import dev.flotilla.shard.CopyBackup;
 import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.TakeSnapshot;
@@ -78,7 +77,6 @@ public final class Upload {
             })
         .thenCompose(this::store)
         .whenComplete((_, _) -> job.end())
-        .thenCompose(_ -> CopyBackup.await(leaders.shards(), target))
         .thenApply(_ -> target.getId());
   }
 

@@ -18,7 +18,6 @@ import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -84,9 +83,6 @@ final class FakeShards {
   /** They take no entry, and describe no database. */
   boolean areHung;
 
-  boolean isBackupBehind;
-  Duration uploadTime = Duration.ZERO;
-
   Predicate<String> refusesToFound = _ -> false;
   Predicate<ChangeMembers> neverSettles = _ -> false;
 
@@ -119,10 +115,7 @@ final class FakeShards {
     network.serve(
         MoveCalls.BAR,
         (_, bar) -> completedFuture(bar.getDeparture().toBuilder().setStage(answerToBar).build()));
-    network.serve(
-        ShardCalls.AWAIT_ENTRY,
-        (_, awaited) ->
-            awaited.getBackedUp() ? upload(context) : completedFuture(Empty.getDefaultInstance()));
+    network.serve(ShardCalls.AWAIT_ENTRY, (_, _) -> completedFuture(Empty.getDefaultInstance()));
     network.serve(ShardCalls.ENFORCE, (_, _) -> completedFuture(Empty.getDefaultInstance()));
     network.serve(ShardCalls.DESCRIBE, (_, route) -> unlessHung(() -> describe(route)));
     network.serve(ShardCalls.LIST_OBJECTS, (_, list) -> completedFuture(list(list)));
@@ -130,12 +123,6 @@ final class FakeShards {
     RoutingClient routing = new RoutingClient(context);
     Duration period = Duration.ofSeconds(2);
     context.loop().repeat(period, period, () -> heartbeat(context.name(), routing, period));
-  }
-
-  private CompletableFuture<Empty> upload(NodeContext context) {
-    return isBackupBehind
-        ? new CompletableFuture<>()
-        : Futures.delay(context.loop(), uploadTime).thenApply(_ -> Empty.getDefaultInstance());
   }
 
   List<Database> objects() {

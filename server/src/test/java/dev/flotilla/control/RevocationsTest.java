@@ -3,8 +3,6 @@ package dev.flotilla.control;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.fleet.Role;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -18,8 +16,6 @@ import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.shard.AwaitEntry;
 import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -76,75 +72,14 @@ class RevocationsTest {
   }
 
   @Test
-  void aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch() {
-    isStoreUp = true;
-    rig.shards.isBackupBehind = true;
-    Database source = branched("old", "new");
-
-    Failure refusal = rig.world.awaitFailure(rig.send(rig.deleting("old")));
-    assertThat(refusal.code()).isEqualTo(Code.UNAVAILABLE);
-    rig.runSeconds(10);
-    assertThat(rig.shards.holds(source)).isTrue();
-
-    rig.shards.isBackupBehind = false;
-    rig.delete("old");
-  }
-
-  @Test
-  @ExpectedToFail("the backup lacks a new branch")
-  void aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload() {
+  void aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch() {
     isStoreUp = true;
     branched("old", "new");
-    rig.shards.uploadTime = Duration.ofMillis(1_500);
+    rig.world.network().dropIf(it -> it.body() instanceof AwaitEntry);
 
-    CompletableFuture<?> delete = rig.send(rig.deleting("old"));
+    rig.delete("old");
 
-    Throwable refusal = rig.world.await(delete.handle((_, thrown) -> thrown));
-    assertThat(refusal).doesNotThrowAnyException();
-  }
-
-  @Test
-  void oneThatComesWhileTheDeleteWaitsFindsItsSourceGone() {
-    isStoreUp = true;
-    Database source = branched("old", "first");
-    Set<Long> awaited = new HashSet<>();
-    rig.world
-        .network()
-        .dropIf(it -> {
-          if (it.body() instanceof AwaitEntry asked && asked.getBackedUp()) {
-            awaited.add(asked.getSequence());
-            rig.shards.isBackupBehind = awaited.size() > 1;
-          }
-          return false;
-        });
-
-    CompletableFuture<?> delete = rig.send(rig.deleting("old"));
-    CompletableFuture<?> second = sendBranch(source, "second");
-
-    assertThat(rig.world.awaitFailure(second).code()).isEqualTo(Code.NOT_FOUND);
-    rig.world.await(delete);
-    rig.runSeconds(10);
-    assertThat(rig.shards.objects()).extracting(Database::getName).containsExactly("first");
-  }
-
-  @Test
-  void deletesThatKeepFailingStarveNoBranch() {
-    isStoreUp = true;
-    Database source = branched("old", "first");
-    rig.world.network().dropIf(it -> it.body() instanceof AwaitEntry asked && asked.getBackedUp());
-
-    var _ = rig.send(rig.deleting("old"));
-    CompletableFuture<?> second = sendBranch(source, "second");
-    while (!second.isDone()) {
-      var _ = rig.send(rig.deleting("old"));
-      rig.world.runFor(Duration.ofMillis(100));
-    }
-
-    rig.world.await(second);
-    rig.runSeconds(5);
-    assertThat(rig.shards.objects())
-        .extracting(Database::getName)
-        .containsExactlyInAnyOrder("old", "first", "second");
+    assertThat(rig.shards.objects()).extracting(Database::getName).containsExactly("new");
   }
 
   @Test
@@ -155,44 +90,12 @@ class RevocationsTest {
     CompletableFuture<?> delete = rig.send(rig.deleting("old"));
     for (int i = 0; !delete.isDone(); i++) {
       var _ = sendBranch(source, "branch-" + i);
-      // The rig's upload takes only a round trip, and branches must come faster than that.
       rig.world.runFor(Duration.ofNanos(250_000));
     }
 
     rig.world.await(delete);
     rig.runSeconds(10);
     assertThat(rig.shards.holds(source)).isFalse();
-  }
-
-  @Test
-  void theNextSequencerKnowsOfThatBranch() {
-    rig.world
-        .context(node)
-        .topology()
-        .with(Role.CONTROL)
-        .forEach(it -> rig.control(it.name()).backUpRevocationsWith(_ -> completedFuture(true)));
-    rig.shards.isBackupBehind = true;
-    branched("old", "new");
-    rig.stop(node);
-    rig.await(() -> rig.findSequencer().filter(it -> !it.equals(node)).isPresent());
-
-    assertThat(rig.world.awaitFailure(rig.send(rig.deleting("old"))))
-        .hasMessageContaining("lacks a new branch");
-  }
-
-  @Test
-  void aBranchThatIsGoneOrOldHoldsNoDeleteUp() {
-    isStoreUp = true;
-    rig.shards.isBackupBehind = true;
-    branched("first", "gone");
-    branched("second", "kept");
-
-    rig.delete("gone");
-    rig.delete("first");
-    rig.runSeconds(31);
-    rig.delete("second");
-
-    assertThat(rig.shards.objects()).extracting(Database::getName).containsExactly("kept");
   }
 
   private Database branched(String name, String branch) {

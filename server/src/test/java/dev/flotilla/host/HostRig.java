@@ -460,10 +460,6 @@ public final class HostRig {
     world.runFor(Duration.ofSeconds(5));
   }
 
-  public void backUpWith(CompletableFuture<Boolean> outcome) {
-    hosts.values().forEach(it -> it.backUpWith(_ -> outcome));
-  }
-
   private void startHost(NodeContext context, Path temporary, long memoryBytes) {
     Sessions sessions =
         new Sessions(

@@ -61,7 +61,7 @@ public record CatalogHistory(Archive archive) {
   }
 
   /** The shards that the catalog had placed at the end of its backup. */
-  List<Integer> shards() {
+  public List<Integer> shards() {
     return entries(archive.chainFrom(archive.requireSnapshots().getLast()))
         .filter(Entry::hasPlacement)
         .map(it -> it.getPlacement().getShard())
@@ -196,8 +196,11 @@ public record CatalogHistory(Archive archive) {
     return database.getAccount() == account && database.getName().equals(name);
   }
 
-  /** A move that was called off made no stay. */
-  private static List<Stay> stays(List<Entry> about) {
+  /**
+   * The stays that a database's entries show, the latest first. A move that was called off made
+   * none.
+   */
+  public static List<Stay> stays(List<Entry> about) {
     Map<Route, Long> ends = new TreeMap<>(Comparator.comparingLong(Route::getSequence).reversed());
     for (Entry entry : about) {
       Stream.of(Changes.database(entry).getRoute(), Changes.joining(entry))

@@ -5,6 +5,9 @@ import dev.flotilla.wire.raft.Position;
 
 /** One object of a backed-up log: the entries after {@code previous}, up to {@code end}. */
 public record Segment(Position previous, Point end, long bytes) {
+  /** A segment takes no more entries once it has this many bytes. */
+  public static final int FULL_BYTES = 4 << 20;
+
   static Segment of(BlobStore.Listed object) {
     return new Segment(
         Point.positionIn(object.name(), 3), Point.parse(object.name()), object.bytes());

@@ -111,7 +111,7 @@ final class FastLane {
     Position reached = from.end();
     long bytes = 0;
     while (reached.getIndex() < last) {
-      if (bytes >= Uploader.MAX_OBJECT_BYTES) {
+      if (bytes >= Segment.FULL_BYTES) {
         tooFarBack = from.end();
         return;
       }

@@ -53,7 +53,7 @@ final class Uploader {
   /** This much leaves sooner, since all replicas keep it in memory until it is uploaded. */
   private static final int ENOUGH_BYTES = 512 << 10;
 
-  static final int MAX_OBJECT_BYTES = 4 << 20;
+  private static final int PART_BYTES = 4 << 20;
 
   /** A new snapshot is due once the log since the last is as large as that was, and this large. */
   private static final long MIN_LOG_BYTES = 64 << 20;
@@ -408,7 +408,7 @@ final class Uploader {
     long nowMillis = source.nowMillis();
     Position last = calls.get(source::last);
 
-    while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < MAX_OBJECT_BYTES) {
+    while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < Segment.FULL_BYTES) {
       BackedUpLog.Stretch stretch = calls.readAfter(gatheredThrough);
       gathered.addAll(stretch.entries());
       gatheredThrough = stretch.last();
@@ -508,7 +508,7 @@ final class Uploader {
       source.catalog().ifPresent(this::checkCatalogIsIn);
       Manifest.Builder manifest = taken.copy().manifest().toBuilder();
       manifest.setTermId(calls.termIdAt(taken.point().position()).orElseThrow());
-      Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(MAX_OBJECT_BYTES));
+      Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(PART_BYTES));
       for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
         archive.put(taken.point(), manifest.getParts(), part.get());
         manifest.setParts(manifest.getParts() + 1);

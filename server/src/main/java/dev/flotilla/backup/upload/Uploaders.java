@@ -22,7 +22,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -58,10 +57,6 @@ public final class Uploaders {
   public void addShards(Host host) {
     Replicas replicas = host.replicas();
     CommitClock clock = host.commitClock();
-    host.backUpWith(shard ->
-        backUp(
-            source -> source instanceof ShardSource it && it.log().shard() == shard,
-            Chain.MAX_LAG));
     replicas.keepLogsUntilReleased();
     RemoteCatalog catalog =
         new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
@@ -110,14 +105,16 @@ public final class Uploaders {
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
-    control.backUpRevocationsWith(patience -> backUp(CatalogSource.class::isInstance, patience));
+    control.backUpRevocationsWith(this::backUpCatalog);
   }
 
-  /** Says whether the store has all that a log has now, once it has, or fails, or time is up. */
-  private CompletableFuture<Boolean> backUp(Predicate<BackedUpLog> log, Duration patience) {
+  /**
+   * Says whether the store has all that the catalog has now, once it has, or fails, or time is up.
+   */
+  private CompletableFuture<Boolean> backUpCatalog(Duration patience) {
     followLeadership();
     for (Running it : running.values()) {
-      if (log.test(it.source())) {
+      if (it.source() instanceof CatalogSource) {
         long last = it.source().last().getIndex();
         return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(last, sideThreads))
             .thenApply(_ -> it.uploader().canRestore(last));

@@ -27,7 +27,6 @@ import dev.flotilla.wire.catalog.Expiry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
 import dev.flotilla.wire.control.DeleteDatabase;
@@ -53,7 +52,6 @@ public final class DatabaseCommands {
   private final BirthClock births;
   private final KeptRefusals refusals;
   private final Suspensions suspensions;
-  private final YoungBranches youngBranches;
   private final OutpostClosing outposts;
 
   /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
@@ -76,37 +74,9 @@ public final class DatabaseCommands {
     this.moves = moves;
     this.outposts = new OutpostClosing(sequencer.shardFeeder().client());
     this.refusals = new KeptRefusals(map, sequencer);
-    this.youngBranches = new YoungBranches(epoch, sequencer.shardFeeder().client(), births);
-  }
-
-  /** See {@link YoungBranches}. */
-  public void awaitBackupOfBranches() {
-    youngBranches.watch();
   }
 
   public void create(AdmittedCall<Database> request, CreateDatabase create) {
-    CompletableFuture<Void> delete = youngBranches.deleteOf(create.getSeed());
-    if (delete.isDone()) {
-      decide(request, create);
-    } else {
-      // It waits only once, so that deletes which keep failing starve no branch.
-      request.decideAfter(delete, () -> decide(request, refusedIfOrphaned(create)));
-    }
-  }
-
-  private CreateDatabase refusedIfOrphaned(CreateDatabase branch) {
-    Seed seed = branch.getSeed();
-    Entry source = map.database(branch.getAccount(), seed.getParent());
-    return source != null
-            && Changes.isLiveDatabase(source)
-            && Changes.database(source).getRoute().getId().equals(seed.getParentId())
-        ? branch
-        : branch.toBuilder()
-            .setRefusal(StoredRefusals.of(noSuchDatabase(seed.getParent())))
-            .build();
-  }
-
-  private void decide(AdmittedCall<Database> request, CreateDatabase create) {
     String name = create.getName();
     ByteString key = keyOf(create);
     Entry first = key.isEmpty() ? null : map.request(key);
@@ -123,7 +93,7 @@ public final class DatabaseCommands {
       refuse(request, create, suspension, Suspensions.verdict());
     } else if (!settled.isDone()) {
       // Until then a deleted object can still answer to the name, and a new one may yet be unborn.
-      request.decideAfter(settled, () -> decide(request, create));
+      request.decideAfter(settled, () -> create(request, create));
     } else if (create.hasRefusal()) {
       refuse(request, create, null, StoredRefusals.failure(create.getRefusal()));
     } else if (latest != null && Changes.isLiveDatabase(latest)) {
@@ -133,7 +103,7 @@ public final class DatabaseCommands {
           null,
           Code.CONFLICT.because("a database named " + name + " already exists"));
     } else if (!clock.isDone()) {
-      request.decideAfter(clock, () -> decide(request, create));
+      request.decideAfter(clock, () -> create(request, create));
     } else {
       createUnderFreeName(request, create.hasSeed() ? followingSource(create) : create, key);
     }
@@ -144,7 +114,7 @@ public final class DatabaseCommands {
       CreateDatabase create,
       @Nullable Entry basis,
       Failure verdict) {
-    refusals.refuse(request, keyOf(create), basis, verdict, () -> decide(request, create));
+    refusals.refuse(request, keyOf(create), basis, verdict, () -> create(request, create));
   }
 
   private CreateDatabase followingSource(CreateDatabase branch) {
@@ -178,7 +148,6 @@ public final class DatabaseCommands {
       Entry entry =
           request.append(
               Entry.newBuilder().setDatabaseCreated(database).setShard(shard).setRequestKey(key));
-      youngBranches.onCreated(database);
       answerOnceBorn(request, entry, database);
       if (create.getAwaitsShard() && !database.hasSeed()) {
         request.tellOncePublished(entry, database);
@@ -287,7 +256,6 @@ public final class DatabaseCommands {
     Entry latest = map.database(database.getAccount(), database.getName());
     if (latest != null && Changes.isLiveDatabase(latest) && isAbout(latest, database)) {
       sequencer.append(deleting(latest, createOf(latest).getRequestKey()).setUnborn(true));
-      youngBranches.onDeleted(database);
     }
   }
 
@@ -330,12 +298,6 @@ public final class DatabaseCommands {
     } else if (Changes.database(latest).getConfiguration().getDeleteProtection()
         && !delete.getDespiteProtection()) {
       refuse.accept(Code.FORBIDDEN.because(name + " has delete protection on"));
-    } else if (!delete.getDespiteProtection() && youngBranches.areOf(Changes.database(latest))) {
-      // An organization that is being deleted keeps no branch, and so need not wait.
-      epoch.after(
-          youngBranches.backUp(Changes.database(latest), request.answer()),
-          _ -> request.decide(() -> delete(request, delete)),
-          request.answer()::completeExceptionally);
     } else if (MoveCommands.isOpen(latest)) {
       request.decideAfter(moves.end(latest, "it was being deleted"), () -> delete(request, delete));
     } else if (!hasClosedOutposts && outposts.isDueFor(Changes.database(latest))) {
@@ -344,7 +306,6 @@ public final class DatabaseCommands {
           () -> delete(request, delete, /* hasClosedOutposts= */ true));
     } else {
       Entry entry = request.append(deleting(latest, key));
-      youngBranches.onDeleted(Changes.database(latest));
       DeletedDatabase deleted =
           DeletedDatabase.newBuilder().setDatabase(Changes.database(latest)).build();
       request.onceSettled(entry, () -> request.answer().complete(deleted));

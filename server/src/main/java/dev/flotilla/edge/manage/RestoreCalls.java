@@ -10,7 +10,6 @@ import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.shard.CopyBackup;
 import dev.flotilla.shard.Forwarding;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Requester;
@@ -123,12 +122,7 @@ public final class RestoreCalls {
           // A database's own past must not go to a later database of the same name.
           return from.name().equals(name)
               ? locator.call(target, content.getRoute(), attempt)
-              : locator.call(
-                  target,
-                  route ->
-                      attempt
-                          .apply(route)
-                          .thenCompose(_ -> CopyBackup.await(reads.shards(), route)));
+              : locator.call(target, attempt);
         });
   }
 }

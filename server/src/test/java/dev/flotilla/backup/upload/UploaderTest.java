@@ -14,6 +14,7 @@ import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
@@ -812,7 +813,7 @@ class UploaderTest {
     @Override
     public Stretch read(Position after) {
       if (isFirstLarge && after.getIndex() == 0) {
-        ByteString large = ByteString.copyFrom(new byte[Uploader.MAX_OBJECT_BYTES]);
+        ByteString large = ByteString.copyFrom(new byte[Segment.FULL_BYTES]);
         return new Stretch(List.of(large), entries.getFirst());
       }
       return new Stretch(contents().subList((int) after.getIndex(), entries.size()), last());

@@ -15,7 +15,6 @@ import dev.flotilla.transfer.Whereabouts;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
@@ -49,20 +48,6 @@ class LostUploadTest extends OneDatabase {
     rig.run(target, "CREATE TABLE u AS SELECT 8 AS x");
 
     assertThat(world.awaitFailure(upload.finish()).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
-  }
-
-  @Test
-  void itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail() {
-    Database target = rig.create();
-    CompletableFuture<Boolean> backup = new CompletableFuture<>();
-    rig.backUpWith(backup);
-    CompletableFuture<String> upload = upload(target, /* isDelivered= */ true);
-
-    world.runFor(Duration.ofSeconds(8));
-    assertThat(upload).isNotDone();
-    backup.complete(false);
-    world.runFor(Duration.ofSeconds(1));
-    assertThat(upload).isCompletedWithValue(target.getRoute().getId());
   }
 
   private CompletableFuture<String> upload(Database target, boolean isDelivered) {

@@ -23,6 +23,7 @@ final class Views {
 
   static ObjectNode account(Account account) {
     return ApiJson.object()
+        .put("id", account.getId())
         .put("slug", account.getSlug())
         .put("name", account.getSlug())
         .put(
