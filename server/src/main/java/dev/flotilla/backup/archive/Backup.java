@@ -70,6 +70,11 @@ public record Backup(
     return number == BackupCalls.CATALOG_LOG ? catalog() : shard(number);
   }
 
+  /** The markers in the place that a region uploads to. */
+  public ReplacedShards replacedIn(String region) {
+    return new ReplacedShards(regions.getOrDefault(region, store), fleet);
+  }
+
   public ShardPlaces placesOf(int shard) {
     return new ShardPlaces(this, shard);
   }

@@ -8,12 +8,15 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.ReplacedShards;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
@@ -24,6 +27,7 @@ import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Command;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,12 +35,17 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Loads one shard's backup into a {@link Restoration}, and brings it in line with the catalog. */
 final class ShardLoad {
+  private static final Logger LOG = LoggerFactory.getLogger(ShardLoad.class);
+
   /** What one visit to the loop writes or applies. */
   private static final int STEP_ITEMS = 128;
 
+  private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
 
   /** How long a new fleet's sequencer may take to begin its backup. */
@@ -83,6 +92,9 @@ final class ShardLoad {
         if (origin.isOwn() && !backup.catalog().forks().isEmpty()) {
           throw aheadOfCatalog();
         }
+        if (origin.isOwn()) {
+          markIfReplaced(backup);
+        }
         restore(backup, origin);
         return;
       }
@@ -91,6 +103,28 @@ final class ShardLoad {
       throw noSnapshot();
     }
     onLoop.run(() -> progress.setAbsent(true));
+  }
+
+  /** It comes before the backup is read, so that a region that is only cut off stops soonest. */
+  private void markIfReplaced(Backup backup) {
+    if (onLoop.get(() -> context.level().get()) < ReplacedShards.LEVEL) {
+      return;
+    }
+    PlacementsQuery query = PlacementsQuery.getDefaultInstance();
+    try {
+      onLoop
+          .await(() ->
+              new RoutingClient(context).call(RoutingCalls.PLACEMENTS, query, CATALOG_TIMEOUT))
+          .getShardsList()
+          .stream()
+          .filter(it -> it.getShard() == shard && !it.getPending().getLostRegion().isEmpty())
+          .forEach(
+              it -> backup.replacedIn(it.getPending().getLostRegion()).mark(shard, it.getEra()));
+    } catch (Failure failure) {
+      // A lost region's place may take no more writes, and must still be restored from.
+      LOG.warn(
+          "Shard {} is restored with no marker for its region: {}", shard, failure.getMessage());
+    }
   }
 
   /** No earlier fleet's backup, and no empty shard, may stand in for one that is out of reach. */

@@ -1,10 +1,13 @@
 package dev.flotilla.backup.restore;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.collect.Maps;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.Point;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
@@ -25,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Collectors;
 
 /** Reads from the store how far logs are backed up, for when they have no leader that knows. */
 public final class StoredEnds {
@@ -41,6 +45,9 @@ public final class StoredEnds {
 
   /** How long one call waits for such a reading. */
   private static final Duration WHOLE_PATIENCE = Duration.ofSeconds(10);
+
+  /** A leader adds an object every 4 s, even if its log is idle. */
+  private static final Duration SILENCE = Duration.ofSeconds(8);
 
   private record WholeReading(CompletableFuture<LogEnds> ends, long askedNanos) {}
 
@@ -98,16 +105,41 @@ public final class StoredEnds {
             loop);
   }
 
+  /** The logs are those of a region that is about to be replaced, which must not be running. */
   private CompletableFuture<LogEnds> readWhole(EndsQuery query) {
     Map<Integer, CompletableFuture<LogEnd>> ends =
         Maps.toMap(
             query.getLogsList(),
-            log -> CompletableFuture.supplyAsync(() -> read(log, /* whole= */ true), wholeReaders));
+            log ->
+                CompletableFuture.supplyAsync(() -> read(log, /* whole= */ true), wholeReaders)
+                    .thenCombine(
+                        problemIfAdvancing(log),
+                        (end, problem) ->
+                            end.getProblem().isEmpty()
+                                ? end.toBuilder().setProblem(problem).build()
+                                : end));
     return Futures.all(List.copyOf(ends.values()))
         .thenApply(_ ->
             LogEnds.newBuilder()
                 .putAllLogs(Maps.transformValues(ends, CompletableFuture::join))
                 .build());
+  }
+
+  /** Empty if the log gets no new object for a while. */
+  private CompletableFuture<String> problemIfAdvancing(int log) {
+    Executor later = CompletableFuture.delayedExecutor(SILENCE.toMillis(), MILLISECONDS, readers);
+    return CompletableFuture.supplyAsync(() -> points(log), readers)
+        .thenApplyAsync(
+            before ->
+                before.containsAll(points(log))
+                    ? ""
+                    : "its backup still advances, so its region is running; stop its hosts first",
+            later)
+        .exceptionally(thrown -> Failure.of(thrown).getMessage());
+  }
+
+  private Set<Point> points(int log) {
+    return backup.log(log).listFromNewest().points().collect(Collectors.toSet());
   }
 
   private CompletableFuture<LogEnds> answer(EndsQuery query, Loop loop) {

@@ -10,6 +10,7 @@ import dev.flotilla.host.Host;
 import dev.flotilla.host.history.CommitClock;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.routing.RoutingClient;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
@@ -24,9 +25,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs an {@link Uploader} for each log that this node leads. Use it on the loop only. */
 public final class Uploaders {
+  private static final Logger LOG = LoggerFactory.getLogger(Uploaders.class);
+  private static final Duration MARKER_PERIOD = Duration.ofSeconds(4);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
@@ -58,6 +63,7 @@ public final class Uploaders {
     Replicas replicas = host.replicas();
     CommitClock clock = host.commitClock();
     replicas.keepLogsUntilReleased();
+    repeat(MARKER_PERIOD, () -> stopIfReplaced(replicas));
     RemoteCatalog catalog =
         new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
     CatalogWatch watch = new CatalogWatch(backup.catalog(), catalog);
@@ -75,6 +81,16 @@ public final class Uploaders {
             tail.step();
           }
         });
+  }
+
+  /** Every host looks, since the followers would otherwise elect another leader. */
+  private void stopIfReplaced(Replicas replicas) {
+    try {
+      Map<Integer, Integer> eras = backup.replacedIn(context.self().region()).eras();
+      new LoopCalls(context.loop()).run(() -> eras.forEach(replicas::enterEra));
+    } catch (Failure failure) {
+      LOG.debug("The markers of restores cannot be read now: {}", failure.getMessage());
+    }
   }
 
   private void repeat(Duration pause, Runnable step) {
