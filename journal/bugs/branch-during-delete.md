@@ -1,9 +1,9 @@
 # A branch that was made while its source's delete waited could be lost
 
 - **Promise:** A source is deleted only once the backup has its new branches
-- **State:** fixed
-- **Test:** `RevocationsTest.oneThatComesWhileTheDeleteWaitsFindsItsSourceGone`
-- **Cost:** A source that was branched without a pause got 503 for its delete, until [such branches were held](branches-starve-delete.md).
+- **State:** fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below
+- **Test:** `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch`
+- **Cost:** A restored fleet holds some data that its owners meant to delete, for 7 days.
 
 The tester of the operator's tools found it in [the fix for renames](restore-loses-renamed.md).
 

@@ -1,9 +1,9 @@
 # With backups on, a database could not be deleted while it was branched all the time
 
 - **Promise:** D9
-- **State:** fixed
-- **Test:** `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, `oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` and `deletesThatKeepFailingStarveNoBranch`
-- **Cost:** A branch of a database that is being deleted waits for that delete, which takes 1.2 s if the store hangs.
+- **State:** fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below
+- **Test:** `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch`
+- **Cost:** A restored fleet holds some data that its owners meant to delete, for 7 days.
 
 The tester of the last fixes found it, with a folder backup and no fault. At 5 branches a second the delete got 200. At 20 it got 503 eight times of nine, and at 66 twelve times of twelve. Release 0.4.0 deletes at once.
 

@@ -1,9 +1,9 @@
 # A fleet's restore kept a delete and lost the copy that a restore in place or an import had made
 
 - **Promise:** O33
-- **State:** fixed, but for a limit
-- **Test:** `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts`; for the limit, `RestoredCopyTest.itsSourceCannotBeDeletedWhileTheBackupLacksIt`, expected to fail
-- **Cost:** With a backup, an import or a restore from another database waits for an upload, for at most 10 s.
+- **State:** fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below
+- **Test:** `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch`
+- **Cost:** A restored fleet holds some data that its owners meant to delete, for 7 days.
 
 The tester of the operator's tools found it beside [the fix for branches](restore-loses-renamed.md).
 

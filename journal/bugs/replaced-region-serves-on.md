@@ -1,9 +1,9 @@
 # A region that is only cut off serves on after its restore
 
 - **Promise:** Never lose data that was confirmed as saved
-- **State:** partly fixed
-- **Test:** `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail
-- **Cost:** Each call of a region's restore takes about a second longer.
+- **State:** fixed, but for a limit
+- **Test:** `ReplacedRegionTest`, `e2e/src/region-cut-off.test.ts`; for the limit, `ReplacedRegionTest.itStopsWithNoLinkToo`, expected to fail
+- **Cost:** A region's restore first watches the backup for 8 s. Each host lists one folder of the store every 4 s.
 
 The review of known bugs named it. The region's hosts confirm writes that the restored databases lack, and those are [only set aside](fork-loser-deleted.md).
 
@@ -13,9 +13,12 @@ The review of known bugs named it. The region's hosts confirm writes that the re
 
 After a restore, one link between two routing replicas stops the old side within 5 s, in the simulator. A single link with another kind of node at one end did not within 20 s, since only routing replicas pass eras on.
 
-**Left, with proof.** A region that no message reaches has the same disks, clocks and requests whether or not it has been replaced. If it has not, it must serve without the centre for as long as the partition lasts. So it serves in both cases.
+**The store as a second path.** We first dismissed this, guessing that a region which reaches no other site seldom reaches the store. But a store is often reached by another route than the peers.
+The restore is now refused while the region's backup advances, and each load leaves a marker in the region's place. Every host looks for markers, and not only a leader's uploader, because the followers would elect another leader.
+A shard that goes on from a copy outside the region loads nothing, and so gets no marker.
+
+**Left, with proof.** A region that reaches neither a peer nor the store has the same disks, clocks and requests whether or not it has been replaced. If it has not, it must serve without the centre for as long as the partition lasts. So it serves in both cases.
 
 | Other ways, on paper | Why not |
 |---|---|
 | A lease from the rest of the fleet | Every partition that outlasts it would stop a sound region. |
-| A note in the region's backup | The restore has read that store, and the region may still write to it. But a region that reaches no other site seldom reaches a store that they can read. |

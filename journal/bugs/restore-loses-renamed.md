@@ -1,9 +1,9 @@
 # A restore keeps a rename's delete but not its branch
 
 - **Promise:** O33
-- **State:** fixed
-- **Test:** RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`; for the cost, `RevocationsTest.aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload`, expected to fail
-- **Cost:** With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload.
+- **State:** fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below
+- **Test:** `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch`
+- **Cost:** A restored fleet holds some data that its owners meant to delete, for 7 days.
 
 An independent test of [the fix for undone deletes](fleet-restore-undoes-deletes.md) branched a database, deleted the source, and lost the fleet within 4 s.
 After the restore the source was gone and the branch was lost. The data is still in the old fleet's backup, under the source's name.
