@@ -15,7 +15,7 @@ import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.storage.ScratchStore;
+import dev.flotilla.storage.rocks.ScratchStore;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.pages.Revision;
