@@ -119,6 +119,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The cost of a lifecycle](cost-of-a-lifecycle.md)
 - [Changing the fleet while it runs](changing-the-fleet.md)
 - [Upgrades that roll](rolling-upgrades.md)
+- [The oldest peer is not the oldest folder](oldest-peer-and-oldest-folder.md)
 - [Five faults of the fleet's control](fleet-faults.md)
 - [What the placer balances, and how it hears](placer.md)
 - [Moving a database between shards](moves.md)
