@@ -164,6 +164,14 @@ Each file gives the state of things when it was written, under the names that th
 - [Guards in replicas](guards-in-replicas.md)
 - [Leads, and what came of them](leads.md)
 
+### Closing the losses of 0.5.0
+
+- [Accepting pushes](accepting-pushes.md)
+- [Foreign keys that a client believes are off](foreign-keys-off.md)
+- [A copy before a fleet's loss](copies-before-a-loss.md)
+- [Full-text words that no upgrade can mend](doubtful-words.md)
+- [One gate for each database, and a leader made of features](one-gate.md)
+
 ### Measuring, checking and the code
 
 - [The peak and the slowest 1% of the main job](main-job.md)

@@ -8,10 +8,11 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or leave only a limit. Some share a cause.
+There are 625 files. Some share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [`backup export` and `db export` exited with 0 and lacked confirmed rows](export-lacks-confirmed-rows.md) | None | fixed | `RestoreTest.uploadsThatBeganEarlierAndLandLateDoNotPassForThePresent` and the two after it, `ConfirmedEndsTest`, `ExportCommandTest`, `ConversionTest.noPartOfAnOwnDumpPassesForTheWhole` | A dump's bytes pass through one more loop in the command. An export of an idle database no longer waits for two uploads. |
 | [Open transactions took a disk's whole reserve, and stopped one host after another](open-transactions-fill-disk.md) | O20, F20, S15 | fixed | `DiskRoomTest.noOpenTransactionSpillsIntoTheLastOfTheDisk` | In the last quarter of the reserve, a delete that outgrows memory fails if all spills together would hold more than they leave free. |
 | [A quick, large commit went on after it had filled a follower's disk](quick-commit-fills-follower.md) | O20 | fixed | `SpilledCommitTest.evenIfItEndsBeforeTheNextHeartbeat` | a follower applies its entries early once in each 4 MiB of log. Not timed |
 | [ON CONFLICT (u) DO NOTHING needed the right to read](ignored-conflict-needs-read.md) | an `INSERT` needs `data_add` | open | `TableTokensTest.namingTheColumnsOfAConflictToIgnoreReadsNothing`, expected to fail | none |
@@ -37,7 +38,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [Turso's clients lose or misread data by faults of their own](clients-own-faults.md) | P1, E1 | open | the scripts in `e2e/known` that the table names, expected to fail | none |
 | [A copy of a libSQL replica's files can stay wrong](copied-replica-stays-wrong.md) | a sync brings every acknowledged write | open | `e2e/known/copied-replica-files.mjs`, expected to fail | none |
 | [An override of a data shard and its ledger takes counted writes out of the usage](core-override-lowers-usage.md) | Lost writes that had already been counted stay in the organization's usage | a limit | `e2e/known/override-lowers-usage.mjs`, expected to fail | none |
-| [A keyed transaction that is run again showed rowids that were rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | fixed | `KeysInTransactionsTest.butASecondRunThatWasShownOtherAnswersGets409`, and "give 409 to a keyed transaction…" in `e2e/src/api/streams.ts` | Each answer within a transaction is hashed. A second run of most transactions that insert gets 409 in place of the first answer. |
+| [A keyed transaction that is run again showed rowids that were rolled back](rerun-shows-other-rowid.md) | a repeat gets the first request's answer | fixed | `KeysInTransactionsTest.butASecondRunThatWasShownOtherAnswersGets409`, and "give 409 to a keyed transaction…" in `e2e/src/api/streams.ts` | Each answer within a transaction is hashed on the loop, which took 0.4 to 0.7 µs for one row, and 13 to 17 ms for 10 MB. A second run of most transactions that insert gets 409 in place of the first answer. |
 | [A token for tables learns hidden keys from constraints](constraint-hints-at-hidden-key.md) | such a token reads only its tables | a limit | `e2e/known/constraint-hints-at-hidden-key.mjs`, expected to fail | none |
 | [A host that is cut off from the ledger allows a whole rate limit by itself](rate-limit-in-partition.md) | An organization has one rate limit | open | `RateLimitsTest.alsoWhileOneIsCutOff`, expected to fail | none |
 | [Under heavy packet loss, a failover between distant sites can take over 4 s](slow-failover-under-loss.md) | F8 | open | `DistantElectionTest.aFailoverEndsWithinFourSecondsThoughPacketsAreLostRepeatedly`, expected to fail | none |
@@ -72,7 +73,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | fixed | `e2e/src/push-merge.test.ts`; `PushTest` | see [the design](../accepting-pushes.md) |
 | [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | fixed, but for a limit | `RoutingTest.soAreThoseWhoseMachinesHaveRebooted` and the two tests beside it | If most routing replicas reboot during a central outage, lists, unknown names and API tokens get 503 until the centre is back. |
 | [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
-| [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | partly fixed | `ReplacedRegionTest`; for what is left, `itStopsWithNoLinkToo`, expected to fail | Each call of a region's restore takes about a second longer. |
+| [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | fixed, but for a limit | `ReplacedRegionTest`, `e2e/src/region-cut-off.test.ts`; for the limit, `ReplacedRegionTest.itStopsWithNoLinkToo`, expected to fail | A region's restore first watches the backup for 8 s. Each host lists one folder of the store every 4 s. |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
 | [A new fleet could stay at its release's oldest level](new-fleet-stays-at-old-level.md) | A new fleet reaches its newest level with no operator. | fixed | `NewFleetTest` | A new fleet's catalog has one more entry, with a field that release 0.4.0 ignores. |
 | [A host that restarts with a nearly full disk is filled by the log that it missed, and stops](core5-catch-up-overfills-disk.md) | O20, F3, F1 | partly fixed | `CatchUpRoomTest`, with cases that are expected to fail | A shard that does not fit stays a copy short until there is room. If its quorum needs that copy, it commits nothing. Protocol 3 has four more fields. |
@@ -85,7 +86,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A full-text index kept the tokens of SQLite 3.40's spelling of reals](full-text-old-spelling.md) | O19, D4 | fixed, but for a stated limit | `IndexUpgradeTest.whatTheIntegrityCheckMissesIsRebuiltToo`, `fullTextIndexesOfTheAppsTextChangeOnlyInTheirSpelling`, `anOlderFts4IndexOfSomeRowsFindsARealAsItIsNowSpelled`, `onlyRowsThatHoldTheirOldTextAreSpelledAnewWhereverItComesFrom`; `StaleIndexesTest.aListedFullTextIndexIsNotSearchedUnderAnyNameUntilItIsRebuilt`; for what is left, `sql.KnownBugsTest`, expected to fail | the upgrade scans each `content=` table three times, and indexes its rows with such reals three times; not measured |
 | [History went before its period, though the disk had room](history-bound-in-bytes.md) | U25 | fixed, but for a limit | `HistoryTest.historyLastsForItsPeriodHoweverMuchIsRewritten`, `HistoryBoundsTest` and `limits.test.ts` | An account that rewrites much now fills up to a quarter of a disk, so its shard's snapshots, scrubs and backups and its databases' moves are larger. Not timed. |
 | [Stored text that is not UTF-8, and Prisma's error codes](known-bad-text-and-prisma-codes.md) | P7 | a limit | `e2e/known/known-bad-text-and-prisma-codes.mjs`, expected to fail | none |
-| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
+| [The last of several fast clocks overruled two right ones](ops6-last-fast-clock-rules.md) | C16, C17 | fixed, but for a limit | `WrongClocksTest.theLastOfSeveralFastClocksGivesNoWrongPast`, `theLastFastClockBesideASilentMemberGivesNoWrongPast`, `aSilentMemberThatWasPutRightStillCounts`, `clocksThatWereFastSinceTheirHostsStartedGiveNoWrongPast`, `clocksThatWereSlowSinceTheirHostsStartedGiveNoWrongPast`, `aRefusalForClocksThatDisagreeEndsOnceMostAgree`, `rightClocksBesideASilentMemberRefuseNoTime`; `BirthTimeTest`, `ClockDoubtsTest`; expected to fail: `clocksThatAreAllFastAlikeGiveNoWrongPast` | While most clocks are behind a time that all had reached, commits are in doubt, and a restore to a moment between the two times gets 400. That includes two clocks that have wrongly gone back, together or in turn. While a clock has jumped and no third can outvote it, a restore to a time near a commit gets 400 too. |
 | [An era that an override had ended elected a leader, which gave a stale read](override-old-era-returns.md) | B5, B9 | fixed, but for a limit | `CatalogEraTest` | A query to a shard that has ever been overridden or restored carries 6 more bytes. A host that restarts while another member is down waits for a quorum of routing replicas. |
 | [Interactive transactions that come faster than their round trips wait 30 s and fail](record-lock-queue-busy.md) | D9 | a stated limit | `WriteLockTest.oneThatRunsOutOfTimeBehindManyTransactionsIsToldSo` and `aTurnTakesUnderAMillisecondMoreThanTwoReadsWould`; for the limit, `e2e/known/record-lock-queue-busy.mjs`, expected to fail | none |
 | [One host's wrong clock changed an organization's usage in an hour that was over](record10-closed-hour-changes.md) | U7, F2 | fixed, but for a limit | `HoursTest.oneWrongClockOfThreeMisplacesNothing`, `aNewLeaderBesideAFastAndASilentMemberGoesByItsHostsTime`; for what is left, `norDoThreeThatAreWrongAlike`, expected to fail | a ledger shard's first report in 2 s waits for a round trip to a follower, or 1 s if two clocks disagree and the third is silent |
@@ -98,9 +99,9 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A suspended machine carried out an expired change, or read under an expired lease](stopped-clock-outlasts-deadline.md) | C2, and reads are never stale | fixed, but for a limit | `LateOrdersTest.anOrderExpiresWhileItsReceiversMonotonicClockStandsStill` and `andWhileItsSendersDoes`, `DatabasesTest.aChangeIsNotSentAfterItsEdgeHasSleptThroughItsTime`, `ReadRegionsTest.andThoughAllOfThemDo` | When a wall clock jumps ahead, the changes that its node has under way can get 503 or 504, and its leases end early. |
 | [A shard on old disks served until a control node polled it](old-disks-serve-until-polled.md) | B8, B9 | fixed, but for a limit | `WitnessTest.twoOldDisksOfRebootedMachinesHaltTheShard`, `aMachineThatIsRestoredWithItsMemoryHaltsTheShard` and `twoOldDisksDoNotFollowTheLeaderThatTheyHadReplaced`; for what is left, `oldDisksServeNothingThoughNoWitnessRemembersMore`, expected to fail | A voter that has just started votes up to 1 s later while a witness is silent. An idle fleet of seven hosts sends 941 messages a second, of which four more witnesses' polls account for 48. |
 | [A keyed migration ran twice once its ledger had lost it](keyed-job-after-lost-ledger.md) | A repeat with the same key gives the same job | fixed, but for a limit | `JobRepeatsTest.aKeyedOneRunsOnceThoughItsLedgerShardIsLost`; the two tests after it guard rival and leftover drafts | The same key and body no longer run a migration anew once its job has been dropped. |
-| [A node that was cut off from the ledger served a suspended organization](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` and `aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd`; for the limit, `aLeaderThatIsCutOffFromTheLedgerRefusesToo`, expected to fail | A grant and a relay's news each have one more field, which release 0.4.0 ignores. |
+| [A node that was cut off from the ledger served a suspended organization](suspension-at-cut-off-edge.md) | Q9 | fixed, but for a limit | `SuspendedAccountTest.aLeaderRefusesItsTokensAnExportOrARestoreButNotTheOperator` and `aRegionThatReachesOnlyTheCentreHearsOfItAndOfItsEnd`, `anEdgeThatKnowsOfItSendsNoQueryToALeaderThatDoesNot`, `andHearsOfAnEndThatCameWhileItsRoutingReplicasWereRestarting`; for the limit, `aLeaderThatIsCutOffFromTheLedgerRefusesToo`, expected to fail | A grant and a relay's news each have one more field, which release 0.4.0 ignores. |
 | [One node's fault excused nearly every failed call](one-fault-excuses-too-much.md) | B7. The checker was too lax. | fixed, but for a limit | `ExcusesTest` | None |
-| [A fleet's restore kept a delete and lost the copy that a restore in place or an import had made](delete-outruns-restored-copy.md) | O33 | fixed, but for a limit | `RestoredCopyTest`, `LostUploadTest.itIsStillAnsweredOnlyAfterItsBackupThoughThatMayFail`, and "a fleet that is lost" in `e2e/src/backup.test.ts`; for the limit, `RestoredCopyTest.itsSourceCannotBeDeletedWhileTheBackupLacksIt`, expected to fail | With a backup, an import or a restore from another database waits for an upload, for at most 10 s. |
+| [A fleet's restore kept a delete and lost the copy that a restore in place or an import had made](delete-outruns-restored-copy.md) | O33 | fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below | `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch` | A restored fleet holds some data that its owners meant to delete, for 7 days. |
 | [With a slow backup store, deletes and settings got 504](slow-store-fails-deletes.md) | With nothing broken, every call is served | fixed, but for a limit | UploaderTest.anEntryThatIsAwaitedLeavesWithoutAStep, anAwaitedEntryDoesNotWaitForAnEarlierUpload | An entry that somebody waited for is in the backup twice. |
 | [One fast clock filed usage in a future hour](usage-in-future-hour.md) | U7 | fixed, but for a limit | `CommitClockTest.theSequencerDecidesForAHostThatStartsBesideAFastAndASilentMember`, `HoursTest.andWaitsForThatIfItsHostIsInDoubtToo` | In that case usage is late until the sequencer's first poll, for at most 3 s. |
 | [An outage of the backup's main place stopped the uploads to every region's place](region-uploads-need-main-place.md) | The backup is at most 10 s behind | fixed, but for a limit | `UploaderTest.aRegionsUploadsOutlastAnOutageOfTheMainPlace`; `theyStillStopAtANoteOfAFork` and `norDoTheyBeginBesideAnotherHistorysCatalog` guard it | Such a host makes two requests to the main place every 2 s, and can upload for that long after a fork has been noted. |
@@ -110,14 +111,14 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [The operator's job failed in a suspended organization](operators-job-in-suspension.md) | The operator can still change anything | fixed | `SuspendedAccountTest.theOperatorsJobStillRuns` and `theOperatorCanRetryWhatTheSuspensionFailed` | The fix needs level 5. |
 | [A delete that waits for a silent read region holds up its shard's other changes](silent-read-region-holds-feed.md) | C5 | fixed | `ReadRegionsTest.aDeleteThatWaitsForASilentRegionHoldsUpNoOtherDatabasesDelete` | a delete or a change of a database with read regions takes one more round trip between the centre and its leader. While a region is silent it gets 503 and must be repeated, where it got 504 and took effect later. A new call at level 5 |
 | [Writes after a failed batch succeeded and never committed](batch-leaves-transaction.md) | B8 | fixed | `MisledClientsTest.noWriteSlipsIntoTheTransactionOfAFailedBatch` and `norAfterAScriptThatHasGoneBackToItAndFailedAgain`, which failed before; `e2e/src/api/clients.ts` | `@tursodatabase/serverless` can no longer commit the first half of a batch that began a transaction and failed |
-| [With backups on, a database could not be deleted while it was branched all the time](branches-starve-delete.md) | D9 | fixed | `RevocationsTest.aStreamOfBranchesDoesNotBarTheDelete`, `oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` and `deletesThatKeepFailingStarveNoBranch` | A branch of a database that is being deleted waits for that delete, which takes 1.2 s if the store hangs. |
+| [With backups on, a database could not be deleted while it was branched all the time](branches-starve-delete.md) | D9 | fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below | `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch` | A restored fleet holds some data that its owners meant to delete, for 7 days. |
 | [A keyed job that was made again said `done` for a database that lacked the migration](keyed-job-done-unrun.md) | Making the same job again catches up the databases that were restored meanwhile | fixed | `JobRepeatsTest.aKeyedOneWhoseRecordWasDroppedCatchesUpARestoredDatabase` | A migration's log entry takes 8 more bytes, and its mark about 4. The fix needs level 5. |
 | [A libSQL replica that was first opened while its database was deleted never synced](replica-stuck-after-refused-probe.md) | a replica whose name is reused gets the new database with no help from the app | fixed | "serves a libSQL replica that was first opened while its name had no database" in `e2e/src/sync.test.ts` | a caller of `/info` that sends neither `User-Agent` nor `Accept` gets its 404 one call later |
 | [A replica's next push undid a restore](sync-push-undoes-restore.md) | `restores-in-place`; each write is applied once | fixed | "is not sent again after a restore" in `e2e/src/pushes.test.ts` | a restore reads the schema while its database is stopped, and copies the marks if there are any |
 | [Routing replicas that lose their disks wait for forgotten nodes](core11-catalog-waits-for-forgotten.md) | N17, O9 | fixed | `ShrunkFleetTest.theyAreRefilledThoughTheirFileNamesTheForgotten` | none |
 | [An overloaded host came close to its memory](host-memory-past-peak.md) | a host stays within its memory under overload | fixed | `e2e/src/overload.alone.ts` checks the one arena, and the peak under a short overload. `bin/load full 20000 memory` measures the whole | none |
 | [A hot database's copies give their reads to a leader that is already late](hot-leader-collapses.md) | S16 | fixed | `HotReadsTest.aCopyAddsNothingToTheLoadOfALeaderThatIsLate` and `andRefusesTheReadsThatItHasNoRoomToKeep`. `e2e/src/overload.alone.ts` holds the promise on three real hosts, which are too few to show the bug | a read whose copy is on an overloaded host gets 429, though its leader might have had room. A read waits up to 5 s, not 2, for a copy that is stuck but answers pings |
-| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed | RevocationsTest.aSourceIsDeletedOnlyOnceTheBackupHasItsNewBranch, theNextSequencerKnowsOfThatBranch; "a fleet that is lost" in `e2e/src/backup.test.ts`; for the cost, `RevocationsTest.aSourceIsDeletedThoughItsBranchTakesOneAndAHalfSecondsToUpload`, expected to fail | With a backup, a delete within 30 s of a branch waits for two more requests to the store, and gets 503 while the branch's shard cannot upload. |
+| [A restore keeps a rename's delete but not its branch](restore-loses-renamed.md) | O33 | fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below | `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch` | A restored fleet holds some data that its owners meant to delete, for 7 days. |
 | [Some fixes refuse more than they need to](needless-refusals.md) | With nothing broken, every call is served | fixed | `LimitsTest.norIsOneOfComputedRows`, `butOneWhoseRowsAllWorkOnOneLongArgumentIs` | none |
 | [An added host did not relieve one that lacked the room](core8-added-host-never-relieves.md) | O20, O4, F20 | fixed | `FullDisksTest.anAddedHostRelievesOneThatHasNoRoom`, `noMoveForBalanceKeepsAMemberThatHasNoRoom`, `MembershipsTest.aNomineeThatFallsBehindKeepsNoOtherLearnerFromItsVote`, `CatchUpRoomTest.itKeepsItsStateUntilTheSnapshotFits`, `FullDisksTest.andOfItsLedgersToo` | A replica that has lacked the room for 15 s is copied to another host, in another region if no nearer one fits, though room might have been made later. Protocol 3 has one more field. |
 | [A host that had lost half of its CPU kept its shards](starved-host-keeps-lead.md) | F8 | fixed | `e2e/src/starved-host.alone.ts`, `StarvationTest`, `CpuShareTest` and `StreamHandoffTest.butNotByAStarvedLeaderOnWhichAllAreSlow` | A host has one more thread, which wakes 20 times a second and reads `/proc/stat` once. Not timed. |
@@ -161,7 +162,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [ALTER COLUMN corrupted indexes and changed values](clients-retyped-index-corrupt.md) | P17, D4, P2 | fixed | `AlterColumnPropertyTest`, `AlterColumnTest` | every ALTER COLUMN now reads the whole table, and a new affinity or collation rewrites it; not measured |
 | [A failover committed part of a transaction of @tursodatabase/serverless](clients-serverless-half-transaction.md) | D3, D15, P2 | fixed | `TrackedTransactionsTest`; `DeduplicatorTest.onlyATransactionThatIsAskedAboutHasAMarkedBaton`; `e2e/src/api/clients.ts`, "runs no more of a transaction…" | that driver's requests inside a transaction leave the edge's shortcut, and a refusal made from a query's headers waits up to 15 s for the start of its body; not measured |
 | [flotilla shell exited with 0 although its transaction was rolled back](clients-shell-exit-zero.md) | P30, P28 | fixed | `e2e/src/api/cli.ts`, "fails a script whose transaction had expired when it ended" | none |
-| [Over its limit, an account grew without bound by deletes](clients3-delete-grows-past-limit.md) | B15, U12, C12 | fixed | `UsageTest.whatDeletesTakeIsBoundedInSum`, under an account's limit, a `size_limit` and a nearly full disk | once deletes have doubled a database that may not grow, one that takes yet another page is refused. Deletes that take none go on working. |
+| [Over its limit, an account grew without bound by deletes](clients3-delete-grows-past-limit.md) | B15, U12, C12 | fixed | `UsageTest.whatDeletesTakeIsBoundedInSum`, under an account's limit, a `size_limit` and a nearly full disk | once deletes have added 64 pages to a database that may not grow, one that takes yet another page is refused. Deletes that take none go on working. |
 | [Over the limit, a row could not be deleted from under the usual FTS5 triggers](clients3-fts-trigger-delete-blocked.md) | U14 | fixed | `UsageTest.rowsCanBeDeletedFromUnderAnExternalContentIndex`; `theDeleteCommandIsNoCoverForAnInsert` guards it | none |
 | [A keyed repeat got another connection's stream](clients3-repeat-takes-other-stream.md) | D16, D17, D9 | fixed | `DeduplicatorTest.aRepeatFromAnotherStreamTakesNeitherTheFirstsStreamNorItsSettings`, `aRepeatKeepsASettingThatItsOwnStatementsMake` | 9 to 11 bytes in the receipt of a keyed request that has a baton |
 | [A drain had a long script run again with too little time](clients3-resent-script-torn.md) | D7, D9, F21 | fixed | `StreamHandoffTest.aScriptThatHasRunForLongIsNotSentBackToStartAgain` | a hand-over waits for such a script |
@@ -543,7 +544,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A fleet's only host served from a disk that it knew to be old](core-lone-host-ignores-mark.md) | A node whose folder is behind its mark waits | fixed | `RestartRuleTest.norWhileItsMarkShowsThatItIsOldUntilAnOperatorOverrides` | An operator who sets such a host back on purpose must delete its mark first, as the runbook says, or else override its shards. |
 | [CSV that is uploaded over HTTP gets a bare syntax error](csv-at-upload-route.md) | an error names its cause | fixed | `OtherExportersTest.aSpreadsheetIsRefusedWithTheWayToImportIt` | none |
 | [A quote in a CSV header makes all columns one](csv-inch-mark.md) | P33 | fixed | `CsvTableTest.aColumnHasATypeThatChangesNoValue`, `quotesThatMaySwallowRowsAreNeverGuessedAt` | a file with tabs is read up to twice more |
-| [An empty folder that the wrong release had started was refused by the right one](empty-folder-keeps-old-level.md) | A node of the wrong release is shut out, and the right release then opens its folder | fixed | `LevelMarkTest.aFolderThatHasNeverMetItsFleetMaySkipALevel`, `e2e/src/upgrade.alone.ts` | One more file in a new folder, until its node meets a peer. |
+| [An empty folder that the wrong release had started was refused by the right one](empty-folder-keeps-old-level.md) | A node of the wrong release is shut out, and the right release then opens its folder | fixed | `LevelMarkTest.aFolderOfAnyEarlierReleaseStartsAtTheOldestLevel`, `e2e/src/upgrade.alone.ts` | One more file in a new folder, until its node meets a peer. |
 | [An export from a lost fleet's backup was refused while the new fleet answered](export-of-lost-fleet-refused.md) | O30 | fixed | `e2e/src/backup.test.ts`, "comes back on new disks and ports" | none |
 | [A fleet's restore undid the last confirmed deletes and settings](fleet-restore-undoes-deletes.md) | B10, N5 | fixed | RevocationsTest.soIsADeleteAndItsRepeat, soIsARotationAndASettingButNoCreate, `e2e/src/backup.test.ts` | With a backup, each delete and change of settings waits for one upload. While the store is away they take effect, but get 504. |
 | [The heap of Flotilla's own functions counts against no limit](functions-heap-uncounted.md) | other tenants are protected | fixed | `TursoFunctionsTest.aCallsHeapCountsAsItsStreamsMemoryWhileItLasts` | a call on megabytes can get `SQLITE_NOMEM` |
@@ -610,7 +611,7 @@ There are 622 files: 21 are open, 34 are partly fixed, and the rest are fixed or
 | [A leader with no state removed the member that had the only copy](damaged-leader-removes-only-copy.md) | B8 | fixed | `raft.core.HealingTest.aDamagedLeaderDoesNotRemoveTheOnlySoundCopy` | A removal waits until the leader has a sound state. |
 | [A database that an override lost is restored with an older state](lost-database-restores-older.md) | a restore from a backup gives the last state, or says what is missing | fixed | `backup.upload.RestoreTest.databaseThatAnOverrideLostHasItsLastStateFromTheEraBefore` | none |
 | [The simulator's judge took a lost candidacy for a vote](judge-counts-dead-candidacy.md) | None. The judge was wrong. | fixed | `ConfirmedAnswersTest` | None |
-| [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed | `RevocationsTest.oneThatComesWhileTheDeleteWaitsFindsItsSourceGone` | A source that was branched without a pause got 503 for its delete, until [such branches were held](branches-starve-delete.md). |
+| [A branch that was made while its source's delete waited could be lost](branch-during-delete.md) | A source is deleted only once the backup has its new branches | fixed, by [one rule at the restore](../copies-before-a-loss.md), which replaced the fix below | `LateDeletesTest`, `e2e/src/backup-recovery.test.ts`, and `RevocationsTest.aSourceIsDeletedWithNoWaitForTheBackupOfItsNewBranch` | A restored fleet holds some data that its owners meant to delete, for 7 days. |
 | [A push that was sent again was applied twice](sync-push-applied-twice.md) | a push's changes are applied once | fixed | "is applied once if its request is sent twice" in `e2e/src/pushes.test.ts`; `PushTest.whatAnEarlierTryHasAppliedIsNotAppliedAgain` | two look-ups in each push. Not measured. |
 | [After an override during a move, the loss of one site stopped the shard](override-in-move-needs-site.md) | F8, B7 | fixed | `OverrideStepsTest.anHeirThatWasJoiningMayFailTogetherWithTheLeaverInItsSite` | none |
 | [The audit list missed calls that were answered late](audit-misses-late-calls.md) | The audit list has every management call but a `GET`, even one that was refused | fixed | `DeadlineTest.theAuditListHasItUnderTheIdThatItsCallerGot`, `e2e/src/late-changes.test.ts` | none |
