@@ -37,7 +37,7 @@ One difference is known, and those seeds did not meet it: a restore's drain look
 ## What failed, or was set aside
 
 - **Telling every feature of every commit.** The first version had one interface. A loop over 22 classes, of which 6 did anything, took 200 to 240 ns a commit in a small
-  benchmark on a busy machine. So a feature that wants commits is a `CommitListener`, and only those are called.
+  benchmark on a busy machine. So a feature that wants commits is a `CommitObserver`, and only those are called.
 - **One drain for hand-overs too.** A hand-over does not wait for quiet. It waits until no request is half done, and sends others back, so it keeps its own steps.
 - **`hold(reason, patience)`, as the review had it.** A restore's waiters each have their own patience, and a hand-over's have none. So it belongs to the reason.
 - **Finding features by their class,** in a registry. That would spare `Leadership` its fields, but a missing feature would show only at run time.
@@ -48,5 +48,7 @@ They were split by pure moves. A script asked javac which members were used acro
 
 `sqlite` was split too, into four more packages, and that was thrown away. It made 164 members public, among them raw memory, every C function and a connection's handle.
 Today the compiler keeps all other code away from those, which is worth more than a short listing.
+
+`cli` still has over 60 files. Its split needs `RunningNodes` and `Shell` to stop naming `Main`, and then falls into the commands, text, files, remote calls and local clusters.
 
 A job's *lot* became a *chunk*, and not a *batch* as the review proposed: the same files already use that word for a store's write and for a Hrana request.

@@ -4,8 +4,11 @@ import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClass;
@@ -17,6 +20,7 @@ import com.tngtech.archunit.library.dependencies.SliceIdentifier;
 import dev.flotilla.raft.core.Tuning;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -132,6 +136,16 @@ class ArchitectureTest {
   }
 
   @Test
+  void objectIsLayered() {
+    checkOrder("object", "cache", "port", "version", "session");
+  }
+
+  @Test
+  void storageIsLayered() {
+    checkOrder("storage", "log", "rocks");
+  }
+
+  @Test
   void sqlIsLayered() {
     checkOrder("sql", "text", "schema", "resource", "sandbox", "connection", "alter", "pipeline");
   }
@@ -162,6 +176,19 @@ class ArchitectureTest {
             resideInAnyPackage(packages(List.of("raft.core", "raft.snapshot")))
                 .and(DescribedPredicate.not(equivalentTo(Tuning.class))))
         .check(PROGRAM);
+  }
+
+  /** In {@code sqlite}, one package keeps native memory from all other code. */
+  @Test
+  void noOtherPackageHasOverThirtyClasses() {
+    Map<String, Long> sizes =
+        PROGRAM.that(JavaClass.Predicates.TOP_LEVEL_CLASSES).stream()
+            .filter(type -> !type.getPackageName().startsWith("dev.flotilla.wire"))
+            .filter(type -> !type.getSimpleName().equals("package-info"))
+            .collect(groupingBy(JavaClass::getPackageName, counting()));
+
+    assertThat(Maps.filterValues(sizes, size -> size > 30).keySet())
+        .isSubsetOf("dev.flotilla.cli", "dev.flotilla.sqlite");
   }
 
   @Test

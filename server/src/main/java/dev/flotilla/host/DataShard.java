@@ -294,8 +294,8 @@ final class DataShard extends Shard implements ShardState.Listener {
     if (!receipt.isEmpty()) {
       recentWrites.add(receipt);
     }
-    for (LeaderFeature feature : features()) {
-      feature.onCommit(account, commit);
+    if (leadership != null) {
+      leadership.onCommit(account, commit);
     }
   }
 

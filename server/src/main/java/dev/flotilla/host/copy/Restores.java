@@ -2,7 +2,7 @@ package dev.flotilla.host.copy;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.limits.FairShare;
@@ -20,7 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The restores that a leader has under way, one for a database at most. */
-public final class Restores implements LeaderFeature {
+public final class Restores implements CommitObserver {
   /** One account may have half of them. */
   private static final int PLACES = 32;
 

@@ -8,7 +8,7 @@ import dev.flotilla.runtime.Failure;
  * shard applies it. A feature that takes calls registers them in a static {@code serve}, with
  * {@link LocalLeaders}.
  */
-public interface LeaderFeature extends ShardState.Listener {
+public interface LeaderFeature extends ShardState.LeaderListener {
   /** Called once a second. */
   default void tick() {}
 

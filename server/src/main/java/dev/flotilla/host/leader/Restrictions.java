@@ -17,7 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a shard's databases may grow, or be written at all. Any thread may ask. */
-public final class Restrictions implements LeaderFeature {
+public final class Restrictions implements CommitObserver {
   private static final Restriction DISK_CRITICAL =
       new Restriction(
           Kind.ONLY_DELETES,

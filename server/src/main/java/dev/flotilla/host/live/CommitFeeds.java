@@ -5,8 +5,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.change.ContentIds;
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.Grants;
-import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * Tells edges of the commits of the databases that they listen to, for one term. It wakes no
  * database. While nobody listens, it costs a commit one look at an empty map.
  */
-public final class CommitFeeds implements LeaderFeature {
+public final class CommitFeeds implements CommitObserver {
 
   private final Loop loop;
   private final ShardLeader leader;

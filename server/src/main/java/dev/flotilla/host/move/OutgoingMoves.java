@@ -5,7 +5,7 @@ import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.leader.StreamSender;
@@ -47,7 +47,7 @@ import java.util.function.Supplier;
  * The source's side of its moves. It only answers, and each pull says how far the copy has come, so
  * a new leader carries on with nothing but the database's record.
  */
-public final class OutgoingMoves implements LeaderFeature {
+public final class OutgoingMoves implements CommitObserver {
   /** Well within the sequencer's wait for a bar. */
   private static final Duration ASK_TIMEOUT = Duration.ofMillis(700);
 

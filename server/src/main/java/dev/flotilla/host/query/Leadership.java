@@ -13,6 +13,7 @@ import dev.flotilla.host.copy.Uploads;
 import dev.flotilla.host.dedup.Deduplicator;
 import dev.flotilla.host.dedup.RecentWrites;
 import dev.flotilla.host.history.Reclaimer;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.DatabaseGate;
 import dev.flotilla.host.leader.DateLog;
 import dev.flotilla.host.leader.LeaderFeature;
@@ -69,6 +70,8 @@ public final class Leadership {
 
   /** They tick, hear of each change, and stop in this order. */
   public final List<LeaderFeature> features;
+
+  private final CommitObserver[] commitObservers;
 
   final Deduplicator deduplicator;
 
@@ -166,6 +169,8 @@ public final class Leadership {
             port,
             objects,
             billing.quotas);
+    commitObservers =
+        features.stream().filter(CommitObserver.class::isInstance).toArray(CommitObserver[]::new);
   }
 
   /** Has each feature register its calls, once for all the shards and terms of a host. */
@@ -202,6 +207,12 @@ public final class Leadership {
   public void end(Failure cause) {
     leader.end(cause);
     features.forEach(feature -> feature.stop(cause));
+  }
+
+  public void onCommit(long account, CommitEntry part) {
+    for (CommitObserver observer : commitObservers) {
+      observer.onCommit(account, part);
+    }
   }
 
   public CompletableFuture<Void> makeWayFor(Entry entry) {

@@ -8,7 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
-import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
@@ -54,7 +54,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's leader, as its hot databases' readers need it, for one term. It notices which those
  * are, and answers their copies. While none is, it costs a query one look at an empty map.
  */
-public final class HotDatabases implements LeaderFeature {
+public final class HotDatabases implements CommitObserver {
   /**
    * A database is hot from this {@link Activity#weight} a second, and gets a host for each as much.
    */

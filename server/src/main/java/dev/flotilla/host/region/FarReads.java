@@ -8,7 +8,7 @@ import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * A shard's leader, as the databases with read regions need it, for one term. While none is read
  * from afar, it costs a query one look at its record, and a commit one at an empty map.
  */
-public final class FarReads implements LeaderFeature {
+public final class FarReads implements CommitObserver {
   private static final Duration TICK = Duration.ofMillis(500);
 
   /** The others are read at their leader, until one of these is idle. */

@@ -48,10 +48,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardState {
   /** Hears of changes as they are applied, before they reach the store. Only a leader needs to. */
-  public interface Listener {
+  public interface LeaderListener {
     default void onTotal(AccountTotals.Running total) {}
-
-    default void onCommit(long account, CommitEntry commit) {}
 
     default void onLateAnswer(LateAnswer late) {}
 
@@ -73,6 +71,11 @@ public final class ShardState {
     default void onRejected(CommitEntry commit) {}
 
     default void onGarbage() {}
+  }
+
+  /** Also hears of what every replica must note. */
+  public interface Listener extends LeaderListener {
+    default void onCommit(long account, CommitEntry commit) {}
 
     /** The receipts have aged by one period. */
     default void onOlder() {}
