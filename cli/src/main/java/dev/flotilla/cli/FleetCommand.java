@@ -88,7 +88,7 @@ final class FleetCommand {
     if (fleet == null) {
       FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
       fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
-      Recovery.planForFleet(lost, from, dir);
+      DeleteRecovery.planForFleet(lost, from, dir);
     } else {
       // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
       checkArgument(

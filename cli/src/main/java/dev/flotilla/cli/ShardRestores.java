@@ -23,7 +23,7 @@ final class ShardRestores {
 
   private final ManagementClient admin;
   private final boolean acceptOlder;
-  private final Recovery recovery;
+  private final DeleteRecovery recovery;
   private final Map<Integer, JsonNode> restored = new TreeMap<>();
   private final Map<Integer, JsonNode> answers = new TreeMap<>();
   private final Set<String> obstacles = new HashSet<>();
@@ -32,7 +32,7 @@ final class ShardRestores {
   private long progressNanos = System.nanoTime();
 
   ShardRestores(ManagementClient admin, Path dir, boolean acceptOlder) {
-    this.recovery = new Recovery(dir, admin);
+    this.recovery = new DeleteRecovery(dir, admin);
     this.acceptOlder = acceptOlder;
     this.admin = admin;
   }
@@ -65,7 +65,10 @@ final class ShardRestores {
     return restored.values();
   }
 
-  /** The last step, which waits for the run that restores the last shard. See {@link Recovery}. */
+  /**
+   * The last step, which waits for the run that restores the last shard. See {@link
+   * DeleteRecovery}.
+   */
   List<JsonNode> recoverDeleted() throws IOException, InterruptedException {
     // The copies may need any shard.
     return recovery.isPlanned() && restored.keySet().containsAll(lostShards())

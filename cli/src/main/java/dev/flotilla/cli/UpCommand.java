@@ -152,7 +152,7 @@ final class UpCommand implements Callable<Integer> {
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
         fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
-        Recovery.planForFleet(lost, requireNonNull(restore), folder.path());
+        DeleteRecovery.planForFleet(lost, requireNonNull(restore), folder.path());
         PrivateFiles.write(unfinished, new byte[0]);
       }
       isRestoring = fleet.restoredFrom() != null && FileChecks.exists(unfinished);

@@ -40,7 +40,7 @@ import java.util.stream.Stream;
  * The last step of a restore, which brings back the databases that were deleted in a {@link
  * LostSpan}. Its plan and its progress are in the fleet's folder, so a repeat finishes it.
  */
-final class Recovery {
+final class DeleteRecovery {
   private static final String PLAN = "recovering.json";
   private static final String REPORT = "recovered.jsonl";
   private static final int AT_ONCE = 8;
@@ -54,7 +54,7 @@ final class Recovery {
   private final List<JsonNode> recovered = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
 
-  Recovery(Path dir, ManagementClient admin) {
+  DeleteRecovery(Path dir, ManagementClient admin) {
     this.dir = dir;
     this.admin = admin;
   }
