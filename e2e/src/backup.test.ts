@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { cp, mkdir, readdir, readFile, rename, rm, symlink, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, it } from "node:test";
+import type { Status } from "./generated/openapi.js";
 import { Account, Database } from "./support/account.js";
 import { backedUp, backupStatus, upDespite } from "./support/backup.js";
 import { Cluster, flotilla, LAUNCHER } from "./support/cluster.js";
@@ -215,6 +216,23 @@ describe("a fleet that is lost", () => {
     return new Database(new Account(fleet, owner.slug, owner.token), name, id, token);
   }
 
+  let renamer: Account;
+
+  /** The last moment's copy is whole if its upload had ended. If not, the status says so. */
+  async function assertCopyIsWholeOrLost(fleet: Cluster): Promise<void> {
+    const owner = new Account(fleet, renamer.slug, renamer.token);
+    const copy = new Database(owner, "renamed", "", await owner.groupToken());
+    await eventually(async () => {
+      const { stuck } = ok(await fleet.admin<Status>("/status"));
+      if (stuck.some((it) => it.includes("has lost the data of 1 databases"))) {
+        assertError(await copy.probe(), 503, /lost/);
+        ok(await owner.tryDelete("renamed"));
+      } else {
+        assert.deepEqual(await copy.column(ROWS), [1]);
+      }
+    });
+  }
+
   it("comes back on new disks and ports, with its ids, tokens and usage", async () => {
     const owner = await cluster.newAccount();
     const app = await owner.create("app", TABLE);
@@ -223,6 +241,7 @@ describe("a fleet that is lost", () => {
     ok(await owner.tryDelete("gone"));
     const usage = await owner.assertUsage({ databases: 1, rows_written: 2 });
     const other = await cluster.newAccount();
+    renamer = other;
     const rotated = await other.create("rotated", TABLE);
     const last = await other.create("last", TABLE);
     // A restore brings back what was deleted within 2 s of the backup's end, or in the same upload.
@@ -262,6 +281,7 @@ describe("a fleet that is lost", () => {
     ok(await otherHeir.call(`/databases/${recovered}/configuration`, unblock));
     const source = new Database(otherHeir, recovered, "", await otherHeir.groupToken());
     assert.deepEqual(await source.column(ROWS), [1]);
+    await assertCopyIsWholeOrLost(successor);
     await successor.healthy();
     await again.column("INSERT INTO t VALUES (2)");
     await heir.assertUsage({ databases: 1, writes: usage.writes + 1, rows_written: 3 });
@@ -318,6 +338,7 @@ describe("a fleet that is lost", () => {
     await flotilla(...restore);
     await repeated.load();
     assert.deepEqual(await appOn(repeated).column(ROWS), [1]);
+    await assertCopyIsWholeOrLost(repeated);
     await repeated.healthy();
     await appOn(repeated).column("INSERT INTO t VALUES (2)");
     await repeated.down();

@@ -111,7 +111,9 @@ describe("an account's settings", () => {
     const { slug } = await cluster.newAccount(5_000_000);
     const patch = async (body: object) =>
       ok(await cluster.admin(`/organizations/${slug}`, { method: "PATCH", body }));
+    const { id } = ok(await cluster.admin<{ id: number }>(`/organizations/${slug}`));
     const expected = {
+      id,
       slug,
       name: slug,
       storage_limit_bytes: 5_000_000,
