@@ -452,3 +452,22 @@ These are their authors' accounts. No second reader has checked them.
 | `WriteCostIT` | The same bounds, with the compiler in the foreground. |
 | `RunawayTest`, `SqliteCatalogStoreTest`, `BackgroundCostTest`, `SpilledCommitTest`, `bad-links.alone.ts` | Stricter again. |
 | `HandoverRoomTest`, `TableTokensTest` | New cases became expected failures when their fixes were undone. |
+
+## Tests changed after 9219f978
+
+Two testers who wrote none of the changes read them. They ran their own scripts on real processes, and not these tests.
+
+| Test | Change and verdict |
+|---|---|
+| `DiskRoomTest`, one case of `HealingTest` | They ran at level 4, and now at 5. As strict. |
+| `SimulationTest` | Client loops make every seed a new run, under the same judge. Seeds 61 and 107 met two known outages for a while, and pass again only by another reshuffle. |
+| `RoutingTest.theFleetComesBackFromAPowerCutEverywhereWithoutItsCentre`, one case each of `AccountViewsTest`, `CatalogEraTest` and `RaftTest` | Rebooted routing replicas and restarted voters now refuse more. As strict, given that decision. |
+| `set-back.test.ts`, `backup-old-disks.test.ts` | They delete the second marks too, and a new case keeps them. As strict. |
+| `ReplayedFeedTest.norIsOneFromTheLastMoment` | It passes with 20 ms for the shard's answer to reach the sequencer. Its first form is kept, still expected to fail, as a limit of the guarantees. |
+| `RestoredCopyTest`, parts of `RevocationsTest` and `LostUploadTest` | Deleted with the waits that they tested. `LateDeletesTest` and `backup-recovery.test.ts` replace them. The reader saw only a list of these changes. |
+| "a fleet that is lost" in `backup.test.ts` | **Weaker, by decision.** The last moment's branch may be marked as lost, and its deleted source must then come back. |
+| `DroppedParentsTest`, `ForeignKeysOffTest`, `orms/foreign-keys.ts` | Stricter. One expected failure had been deleted though its case, a close in a later request, was not fixed. The reader found that. |
+| `DifferentialTest` | **Slightly weaker.** No write is compared while an ignored `PRAGMA foreign_keys = OFF` is in force, since those are refused on purpose. |
+| `replica-guards.test.ts`, seven scripts of known bugs, `PushTest` | `push-merge.test.ts` and `stored-replicas.test.ts` replace them. Stricter by default, and **weaker by decision** with `accept_pushes`. Two deleted cases hid a push that deletes the wrong row. The reader found that too. |
+| `KeysInTransactionsTest`, `DeleteAllowanceTest` | They run at level 6. As strict there, but the first no longer runs at level 5. |
+| `DoubtfulWordsTest`, `IndexUpgradeTest` | Stricter: a stale search is now refused. |

@@ -2374,6 +2374,7 @@ components:
             type: object
             required: [slug, name, storage_limit_bytes, history_seconds, usage]
             properties:
+              id: { type: integer }
               slug: { type: string }
               name: { type: string }
               storage_limit_bytes: { type: [integer, "null"], description: Null means no limit. }
