@@ -126,6 +126,36 @@ function nativeScriptThenDelete(host: string): Flow {
   };
 }
 
+/**
+ * Sends what `libsql-client-go` sends for each `Exec`, of one statement or of a script. The pool of
+ * `database/sql` closes the stream between two of them, unless the program holds a `db.Conn()`.
+ */
+function go(execs: (string | string[])[], { holdsConn = false } = {}): Flow {
+  return async (to) => {
+    const url = `${to.url.replace(/^ws/, "http")}v2/pipeline`;
+    const headers = { "x-libsql-client-version": "libsql-remote-go-unknown" };
+    let baton: string | null = null;
+    const send = async (request: object) => {
+      const body = { baton: baton ?? undefined, requests: [request] };
+      const answer = ok(await call<Pipeline>(url, { token: to.authToken, headers, body }));
+      baton = answer.baton;
+      for (const each of answer.results) if (each.type === "error") throw Error(each.error.message);
+    };
+    for (const [index, exec] of execs.entries()) {
+      if (index > 0 && !holdsConn) await send({ type: "close" });
+      await send(typeof exec === "string" ? { type: "execute", stmt: { sql: exec } } : goBatch(exec));
+    }
+  };
+}
+
+function goBatch(script: string[]): object {
+  const after = (step: number) => (step < 0 ? undefined : { type: "ok", step });
+  const steps = script.map((sql, index) => ({ stmt: { sql }, condition: after(index - 1) }));
+  const failed = { type: "not", cond: after(script.length - 1) };
+  const rollback = { stmt: { sql: "ROLLBACK" }, condition: failed };
+  return { type: "batch", batch: { steps: [...steps, rollback] } };
+}
+
 /** With each flow, the posts that its author expects afterward. */
 type Flows = Record<string, [left: number | "dropped", Flow]>;
 
@@ -159,6 +189,11 @@ const WORKING: Flows = {
     },
   ],
   "a script and a delete through libsql": [1, nativeScriptThenDelete("127.0.0.1")],
+  "Go's rebuild as one script": [1, go([[OFF, ...REBUILD, ON]])],
+  "Go's delete on a connection that it holds and has pinged": [
+    1,
+    go(["SELECT 1", OFF, DELETE, PUT_BACK, ON], { holdsConn: true }),
+  ],
 };
 
 const REFUSED: Flows = {
@@ -185,6 +220,8 @@ const REFUSED: Flows = {
       for (const each of [OFF, DELETE]) await client.$executeRawUnsafe(each);
     }),
   ],
+  "Go's delete after the PRAGMA": [1, go([OFF, DELETE, PUT_BACK, ON])],
+  "Go's delete after a script that leaves the keys off": [1, go([[OFF, COPY], DELETE])],
   "Knex's dropColumn": [1, knexMigration(dropColumn)],
   "Knex's alter": [1, knexMigration(alterColumn("users", "name"))],
   "a batch with the PRAGMA and a delete": [

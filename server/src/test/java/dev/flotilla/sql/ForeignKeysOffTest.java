@@ -6,6 +6,7 @@ import static dev.flotilla.sql.Requests.execute;
 import static dev.flotilla.sql.Requests.sequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
@@ -115,6 +116,32 @@ final class ForeignKeysOffTest extends SessionFixture {
 
     assertThat(errorsOf(client, execute(OFF), execute("DELETE FROM parent"), CLOSE)).isEmpty();
     assertThat(children()).isEqualTo("1");
+  }
+
+  @Test
+  void aPragmaIsRefusedIfItsDriverMayCloseTheStreamUnseen() {
+    Client pooled = connect();
+    pooled.grant = Grant.newBuilder().setMayCloseUnseen(true).build();
+
+    assertThat(pooled.error(OFF)).contains(LOST, "--foreign-keys-off");
+    assertThat(pooled.query("PRAGMA foreign_keys")).isEqualTo("1");
+    assertThat(errorsOf(pooled, batchOf(OFF, "DELETE FROM parent", ON))).isEmpty();
+    assertThat(children()).isEqualTo("1");
+  }
+
+  /** The requests of {@code @libsql/kysely-libsql} 0.3.0 over HTTP. It ignores a close's answer. */
+  @Test
+  @ExpectedToFail("the children")
+  void aDeleteKeepsTheChildrenAfterAnUnknownDriverHasClosedThePragmasStream() {
+    for (String sql : List.of(OFF, "DELETE FROM parent", ON)) {
+      Client stream = connect();
+      if (!errorsOf(stream, execute(sql)).isEmpty()) {
+        break;
+      }
+      var _ = errorsOf(stream, CLOSE);
+    }
+
+    assertThat(children()).as("the children").isEqualTo("1");
   }
 
   @Test

@@ -67,8 +67,16 @@ public final class Access {
 
   /** The same leave, for a client that cannot read an infinity. */
   public Access refusingInfinity() {
-    Grant refusing = grant.toBuilder().setRefusesInfinity(true).build();
-    Access copy = new Access(name, refusing, route, groupGeneration, token);
+    return with(grant.toBuilder().setRefusesInfinity(true).build());
+  }
+
+  /** The same leave, for a pipeline whose stream the client's driver may close next. */
+  public Access closingUnseen() {
+    return with(grant.toBuilder().setMayCloseUnseen(true).build());
+  }
+
+  private Access with(Grant changed) {
+    Access copy = new Access(name, changed, route, groupGeneration, token);
     copy.lastRoute = lastRoute;
     return copy;
   }

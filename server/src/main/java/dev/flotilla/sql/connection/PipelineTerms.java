@@ -136,6 +136,11 @@ public final class PipelineTerms {
     return grant.getForeignKeysOff();
   }
 
+  /** Whether the client's driver may close the stream after this pipeline, unasked. */
+  public boolean mayCloseUnseen() {
+    return grant.getMayCloseUnseen();
+  }
+
   boolean refusesInfinity() {
     return grant.getRefusesInfinity();
   }

@@ -204,7 +204,7 @@ final class Pipeline {
     return true;
   }
 
-  /** Refuses all the SQL of a pipeline that turns foreign keys off and then closes its stream. */
+  /** Refuses all the SQL of a pipeline that turns foreign keys off and whose stream then closes. */
   private void checkKeysAreNotLost() {
     if (!hasCheckedKeys) {
       losesKeys = turnsKeysOffAndCloses(requireNonNull(allRequests));
@@ -224,7 +224,7 @@ final class Pipeline {
         && terms.tableRules() == null
         && !terms.beginsWithKeysOff()
         && session.hasForeignKeys()
-        && hasClose(all)
+        && (terms.mayCloseUnseen() || hasClose(all))
         && KeysLeftOff.by(all, storedSql.texts(), session.inTransaction());
   }
 

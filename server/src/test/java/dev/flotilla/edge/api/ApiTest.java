@@ -154,6 +154,15 @@ class ApiTest {
     assertThat(rig.peers.queries.getFirst().getGrant().getRefusesInfinity()).isEqualTo(refuses);
   }
 
+  @ParameterizedTest
+  @CsvSource({"libsql-remote-go-1a2b3c, true", "libsql-remote-0.9.0, false", "other-1.0, false"})
+  void aHostIsToldIfAPoolMayCloseANewStream(String version, boolean mayClose) {
+    String path = "/db/acme/my--app/v2/pipeline";
+    wire.call("POST", path, rig.groupToken(), EMPTY, "X-Libsql-Client-Version: " + version);
+
+    assertThat(rig.peers.queries.getFirst().getGrant().getMayCloseUnseen()).isEqualTo(mayClose);
+  }
+
   @Test
   void aTokenWithForeignKeysOffIsMintedOnlyOnceEveryNodeKnowsIt() {
     String mint = DATABASES + "/my--app/auth/tokens?foreign_keys=off";

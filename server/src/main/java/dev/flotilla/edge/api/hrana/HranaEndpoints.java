@@ -103,7 +103,8 @@ public final class HranaEndpoints {
       return null;
     }
     try {
-      QueryEndpoint endpoint = new QueryEndpoint(authorize(request, target), target.format);
+      QueryEndpoint endpoint =
+          new QueryEndpoint(authorize(request, target), target.format, /* isPooled= */ false);
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -180,7 +181,8 @@ public final class HranaEndpoints {
     QueryEndpoint endpoint =
         new QueryEndpoint(
             LibsqlClient.readsInfinity(request) ? access : access.refusingInfinity(),
-            target.format);
+            target.format,
+            LibsqlClient.isPooled(request));
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,

@@ -91,6 +91,14 @@ final class LibsqlClient {
     return !request.header(HEADER).startsWith(FAMILY);
   }
 
+  /**
+   * libSQL's Go client closes its stream whenever {@code database/sql} takes its connection from
+   * the pool again, in a request whose answer nobody reads.
+   */
+  static boolean isPooled(RequestHead request) {
+    return request.header(HEADER).startsWith(FAMILY + "go-");
+  }
+
   /** The baton with which its next stream begins. */
   String firstBaton() {
     if (!hasKeysOff) {

@@ -78,7 +78,7 @@ final class QueryBodies {
         .holding(
             endpoint.tenant(),
             requests.array().length,
-            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, adapted, caller))
+            () -> clientLoop.run(endpoint.accessFor(baton).checkCurrent(), sent, adapted, caller))
         .thenCompose(result ->
             respond(
                 endpoint,

@@ -4,8 +4,17 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.limits.Tenant;
 
-/** What the URL and the token of a query come to. */
-public record QueryEndpoint(Access access, BodyFormat format) {
+/**
+ * What the head of a query comes to.
+ *
+ * @param isPooled see {@link LibsqlClient#isPooled}
+ */
+public record QueryEndpoint(Access access, BodyFormat format, boolean isPooled) {
+  /** A pool begins each use with no baton, so a program that sends one has kept its stream. */
+  Access accessFor(String baton) {
+    return isPooled && baton.isEmpty() ? access.closingUnseen() : access;
+  }
+
   Tenant tenant() {
     return access.tenant();
   }
