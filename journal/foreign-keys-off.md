@@ -41,6 +41,11 @@ A second's limit remains for a client that answers no ping.
 A client may also await the answer and then close. Its next request on that socket fails. We first meant to judge that by the baton alone, which shows that the keys are off, but a dump leaves them off too.
 So the edge reads the statements, which it can afford on its loop only up to 8 KiB.
 
+## The close in a later HTTP request
+
+We first took a client that closes its stream in a later request to know that it has done so. A tester showed that [two drivers do it unseen](bugs/late-http-close-loses-children.md).
+Go's names itself in a header, so the first pipeline of its stream now counts as one that closes. The old Kysely dialect cannot be told from a program that keeps its stream.
+
 ## The token
 
 The setting is in the `Grant`, and applies where a session begins a stream. So pooled connections, read copies and moves needed no change: a packed stream always says what it has.
@@ -53,7 +58,7 @@ A token for tables cannot have the keys off, since it could then orphan rows tha
 ## What is left
 
 - A script that ends with a `COMMIT` passes for a dump. If its author meant the `PRAGMA` to last, a later `DELETE` cascades, as on any new connection. A later `DROP` is refused.
-- A client that closes its stream in a later HTTP request is taken to know that it has done so.
+- A driver that closes its stream in a later HTTP request, and does not name itself, still [loses the `PRAGMA`](bugs/late-http-close-loses-children.md).
 - The second rule does not watch temporary tables.
 
 ## Two holes in the rule for a DROP
