@@ -143,7 +143,9 @@ function go(execs: (string | string[])[], { holdsConn = false } = {}): Flow {
     };
     for (const [index, exec] of execs.entries()) {
       if (index > 0 && !holdsConn) await send({ type: "close" });
-      await send(typeof exec === "string" ? { type: "execute", stmt: { sql: exec } } : goBatch(exec));
+      await send(
+        typeof exec === "string" ? { type: "execute", stmt: { sql: exec } } : goBatch(exec),
+      );
     }
   };
 }
