@@ -234,6 +234,37 @@ describe("a push", () => {
     });
   }
 
+  for (const [key, more, error] of [
+    ["TEXT PRIMARY KEY", "ALTER TABLE t RENAME TO u", /renamed/],
+    ["INTEGER PRIMARY KEY DESC", "", /not its rowid/],
+  ] as const) {
+    it(`is refused if it names a row with a ${key} by its rowid`, async () => {
+      const database = await accepting(`CREATE TABLE t (id ${key}); INSERT INTO t VALUES (2), (1)`);
+      const replica = await openReplica(database);
+      await assert.rejects(replica.write(`DELETE FROM t WHERE id = '2'; ${more}`), error);
+      assert.deepEqual(await database.column("SELECT count(*) FROM t"), [2]);
+    });
+  }
+
+  it("is split between transactions by pushOperationsThreshold", async () => {
+    const database = await accepting(UNIQUE);
+    const replica = await openReplica(database, { pushOperationsThreshold: 1 });
+    await replica.exec("INSERT INTO notes VALUES (7, 'c'); INSERT INTO notes VALUES (8, 'b')");
+    await database.column(add("b"));
+    await assert.rejects(replica.push(), /UNIQUE/);
+    assert.deepEqual(await database.column(BODIES), ["a", "b", "c"]);
+  });
+
+  it("runs the statement that its transform puts in place of a change", async () => {
+    const database = await accepting(SETUP);
+    const replica = await openReplica(database, {
+      transform: () => ({ operation: "rewrite", stmt: { sql: add("mine"), values: [] } }),
+    });
+    await database.column(add("theirs"));
+    await replica.write(add("mine"));
+    assert.deepEqual(await database.column(BODIES), ["a", "theirs", "mine"]);
+  });
+
   it("drops no table for a rebuild whose rename the client leaves out", async () => {
     const database = await accepting(SETUP);
     const rebuild = `CREATE TABLE next (id INTEGER PRIMARY KEY, body NOT NULL);

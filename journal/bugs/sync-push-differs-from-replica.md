@@ -40,3 +40,5 @@ A note from inside the app's trigger could tell them apart, but notes are lost i
 See also [the clients' own faults](clients-own-faults.md).
 
 **In 0.6.0.** No rule could catch every case. Pushes are [refused unless the owner accepts them](../accepting-pushes.md), and with them a stated merge.
+
+The first version of that change deleted one check too many. A tester showed that a pushed `DELETE` took another row if the replica had since renamed the table, or if its key was `INTEGER PRIMARY KEY DESC`. The client then sends its own rowid. That takes no guess to see, and breaks the rule that rows are found by primary key, so `PushedKeys` refuses it again.

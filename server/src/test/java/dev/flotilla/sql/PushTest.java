@@ -114,8 +114,26 @@ final class PushTest extends SessionFixture {
     connect("CREATE TABLE t (id TEXT PRIMARY KEY); INSERT INTO t VALUES ('a')");
     Stmt.Builder delete = stmt("DELETE FROM \"t\" WHERE rowid = ?", 1);
     Stmt.Builder update = stmt("UPDATE \"t\" SET  WHERE rowid = ?", 5, 1);
+    assertRefused("renamed", delete);
     assertRefused("renamed", update);
     assertApplied(update, delete, stmt("DROP table t"));
+  }
+
+  @Test
+  void aRowidDoesNotPassForAnIntegerKeyThatIsAnother() {
+    connect("CREATE TABLE d (id integer PRIMARY KEY DESC); INSERT INTO d VALUES (2), (1)");
+    assertRefused("not its rowid", stmt("DELETE FROM d WHERE id = ?", 1));
+  }
+
+  @Test
+  void butItNamesTheRowWhereItIsTheKeyOrThereIsNone() {
+    connect(
+        SCHEMA + "CREATE TABLE r (rowid TEXT PRIMARY KEY); CREATE TABLE days (id INT PRIMARY KEY)");
+    assertApplied(
+        stmt("DELETE FROM parent WHERE rowid = ?", 1),
+        stmt("DELETE FROM child WHERE rowid = ?", 1),
+        stmt("DELETE FROM r WHERE \"rowid\" = ?", "a"),
+        stmt("DELETE FROM days WHERE id = ?", 1));
   }
 
   @Test

@@ -13,15 +13,14 @@ import java.util.Map;
  * gets past one by deleting the row, by writing all of it again, or by dropping its table.
  */
 final class FailedRows {
-  /** By table and key, oldest first. Only a drop of its table mends a row with an empty key. */
+  /** By table and key, oldest first. An empty key stands for the whole table. */
   private final Table<String, Map<String, Value>, SqlFailure> failures = HashBasedTable.create();
 
   /** False if no later change can make up for it. The step must have changed nothing. */
   boolean add(PushedChange change, SqlFailure failure) {
     if (change.lacksColumns()) {
-      failures.put(
+      addTable(
           change.table(),
-          Map.of(),
           SQLITE_CONSTRAINT.because(
               "the replica cannot send the rows of %s, which it has renamed"
                   .formatted(change.table())));
@@ -32,6 +31,11 @@ final class FailedRows {
     }
     failures.row(change.table()).putIfAbsent(change.keyValues(), failure);
     return true;
+  }
+
+  /** Only a later drop of the table makes up for it. */
+  void addTable(String table, SqlFailure failure) {
+    failures.put(table, Map.of(), failure);
   }
 
   void onApplied(PushedChange change) {

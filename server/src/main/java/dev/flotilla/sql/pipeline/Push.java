@@ -43,6 +43,7 @@ public final class Push {
   private final Runner runner;
   private final OwnStatements sql;
   private final FailedRows failed = new FailedRows();
+  private final PushedKeys keys;
   private final Optional<PushMark> mark;
 
   private PushedChange change = PushedChange.NONE;
@@ -54,6 +55,7 @@ public final class Push {
     this.mark = mark;
     this.runner = runner;
     this.sql = new OwnStatements(runner, terms);
+    this.keys = new PushedKeys(sql);
   }
 
   /** Call it before the first step. The stream must end with its pipeline. */
@@ -95,9 +97,11 @@ public final class Push {
       // A replica cannot take back an insert that has been refused, but only delete its row.
       runner.tally().pardonIfPagesAreFreed();
     }
+    Optional<SqlFailure> misnamed = keys.refusalOf(change);
+    misnamed.ifPresent(it -> failed.addTable(change.table(), it));
     effectBefore = runner.tally().total();
     changesBefore = runner.numbers().getTotalChanges();
-    return !change.table().equals(ReplicaSchema.NOTES);
+    return misnamed.isEmpty() && !change.table().equals(ReplicaSchema.NOTES);
   }
 
   void afterStep() {
