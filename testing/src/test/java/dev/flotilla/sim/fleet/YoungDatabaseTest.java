@@ -10,9 +10,11 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.raft.Envelope;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Two of a shard's disks go back to just before a create, which the third had missed. The centre is
@@ -27,8 +29,10 @@ class YoungDatabaseTest {
     shard.close();
   }
 
-  @Test
-  void itGets503ThroughRestartsAndFailovers() {
+  /** With the pause, the routing replicas know the create to be published, and offer it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void itGets503ThroughRestartsAndFailovers(int pauseMillis) {
     shard.write(3);
     shard.runSeconds(2);
     Image oldA = shard.a.disk().synced();
@@ -41,6 +45,7 @@ class YoungDatabaseTest {
                 || (it.body() instanceof Envelope && it.to().equals(shard.c.name())));
     Database young = createOnTheShard();
     shard.world.await(Demand.write(edge(), young));
+    shard.world.runFor(Duration.ofMillis(pauseMillis));
     shard.world.machine("control-1").crash();
     shard.world.machine("control-2").crash();
     members.forEach(Machine::crash);
