@@ -47,6 +47,7 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.routing.AccountList;
 import dev.flotilla.wire.routing.HeartbeatReply;
+import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
@@ -156,6 +157,10 @@ public final class HostRig {
     test.network()
         .serve(
             RoutingCalls.HEARTBEAT, (_, _) -> completedFuture(HeartbeatReply.getDefaultInstance()));
+    test.network()
+        .serve(
+            RoutingCalls.PLACEMENTS,
+            (_, _) -> completedFuture(Placements.newBuilder().setComplete(true).build()));
     test.network()
         .serve(
             EdgeCalls.AWAITED,
