@@ -36,7 +36,12 @@ final class TestimonyCalls {
           PeerCalls.TESTIFY.on(Lane.REPLICATION),
           PeerCalls.TESTIFY.on(Lane.RECEIPT));
 
-  private record Round(Member member, Confirmation confirmation, long number) {}
+  private record Round(Member member, Confirmation confirmation, long number) {
+    /** An answer can outlive its leader, and even the members of its shard. */
+    boolean isCurrent() {
+      return member.raft.role() instanceof Leader leader && leader.confirmation == confirmation;
+    }
+  }
 
   private final Loop loop;
   private final Network network;
@@ -150,7 +155,9 @@ final class TestimonyCalls {
       lateness.cancel();
       for (int i = 0; i < rounds.size(); i++) {
         Round round = rounds.get(i);
-        round.confirmation.onTestimony(peer, round.number, answer.get(i));
+        if (round.isCurrent()) {
+          round.confirmation.onTestimony(peer, round.number, answer.get(i));
+        }
         round.member.advanceReads();
       }
     }

@@ -66,6 +66,20 @@ final class ConfirmationTest {
   }
 
   @Test
+  void testimonyThatOutlivesItsShardIsIgnored() {
+    rig.found(1_003, "a", "b", "c");
+    rig.runSeconds(1);
+    asked.clear();
+    CompletableFuture<Integer> read = rig.tally("a", 1_003).orElseThrow().read();
+    rig.world.runUntil(() -> !asked.isEmpty());
+
+    rig.driver("a").abandon(1_003);
+    rig.runSeconds(1);
+
+    assertThat(read).isCompletedExceptionally();
+  }
+
+  @Test
   void aReadTakesNothingFromACallThatLeftBeforeIt() {
     CompletableFuture<Integer> first = rig.tally("a").read();
     rig.world.runFor(ofNanos(150_000));
