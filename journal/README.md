@@ -38,6 +38,7 @@ Each file gives the state of things when it was written, under the names that th
 - [From the client's socket to the host](edge-data-path.md)
 - [One loop a node](one-loop-a-node.md)
 - [Loops for the clients' connections](front-loops.md)
+- [One path for lone reads](one-path-for-reads.md)
 - [The transport](transport.md)
 - [WebSocket and cursors end at the edge](websocket-at-the-edge.md)
 - [Resending a write exactly once](exactly-once.md)
