@@ -466,8 +466,8 @@ Two testers who wrote none of the changes read them. They ran their own scripts 
 | `ReplayedFeedTest.norIsOneFromTheLastMoment` | It passes with 20 ms for the shard's answer to reach the sequencer. Its first form is kept, still expected to fail, as a limit of the guarantees. |
 | `RestoredCopyTest`, parts of `RevocationsTest` and `LostUploadTest` | Deleted with the waits that they tested. `LateDeletesTest` and `backup-recovery.test.ts` replace them. The reader saw only a list of these changes. |
 | "a fleet that is lost" in `backup.test.ts` | **Weaker, by decision.** The last moment's branch may be marked as lost, and its deleted source must then come back. |
-| `DroppedParentsTest`, `ForeignKeysOffTest`, `orms/foreign-keys.ts` | Stricter. One expected failure had been deleted though its case, a close in a later request, was not fixed. The reader found that. |
+| `DroppedParentsTest`, `ForeignKeysOffTest`, `orms/foreign-keys.ts` | Stricter. One expected failure had been deleted though its case, a close in a later request, was not fixed. The reader found that, and it is back. |
 | `DifferentialTest` | **Slightly weaker.** No write is compared while an ignored `PRAGMA foreign_keys = OFF` is in force, since those are refused on purpose. |
-| `replica-guards.test.ts`, seven scripts of known bugs, `PushTest` | `push-merge.test.ts` and `stored-replicas.test.ts` replace them. Stricter by default, and **weaker by decision** with `accept_pushes`. Two deleted cases hid a push that deletes the wrong row. The reader found that too. |
+| `replica-guards.test.ts`, seven scripts of known bugs, `PushTest` | `push-merge.test.ts` and `stored-replicas.test.ts` replace them. Stricter by default, and **weaker by decision** with `accept_pushes`. Two deleted cases hid a push that deletes the wrong row. The reader found that too, and they are back. |
 | `KeysInTransactionsTest`, `DeleteAllowanceTest` | They run at level 6. As strict there, but the first no longer runs at level 5. |
 | `DoubtfulWordsTest`, `IndexUpgradeTest` | Stricter: a stale search is now refused. |

@@ -31,7 +31,7 @@ Both go through the same code, so the `PRAGMA`'s request has the same head and b
 
 | Option, all on paper | Why not |
 |---|---|
-| Know the library by its marks: `node-fetch` as the agent, no JSON content type, and `"baton": null` | They are the marks of `hrana-client` 0.4, not of the dialect. It would refuse that library's streams, and `db.connection()`. |
+| Know the library by its marks: `node-fetch` as the agent, no JSON content type, and `"baton": null` | They are the marks of `hrana-client` 0.4, not of the dialect. It would refuse that library's streams, and `db.connection()`. Outside Node the same dialect would have another agent, so the bug would stay open there. |
 | Refuse unless the client is known to keep its stream | It would refuse every `hrana-client` stream, and each program that speaks the protocol itself. |
 | Fail the close | The client drops that error, and has sent the `DELETE` without waiting. |
 | Fail the connection's next request, as on a WebSocket | The close and the `DELETE` are in flight together, so they need not share a connection or an order, and a proxy mixes clients. |
