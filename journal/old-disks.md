@@ -23,8 +23,8 @@ Holding back only votes and testimony would not do, since a leader of the old er
 
 ## Routing replicas
 
-One condition in `Voter.recover` replaces the rule for empty replicas and the mark's note for the catalog. Placements are exempt, because a shard may need them to recover.
-So a replica whose mark shows it to be old now counts for placements, which it did not in 0.5.0. That matters only if most routing replicas and a shard's disk have gone back at once, with no centre.
+One condition in `Voter.recover` replaces the rule for empty replicas. Placements are exempt, because a shard may need them to recover.
+It first replaced the mark's note for the catalog too. A replica whose mark showed it to be old then counted for placements, which it had not in 0.5.0, so that note came back.
 
 The trial of this rule had missed two things. A second test demanded a sure answer after a power cut. And three tests took a clean status for sure replicas, as an operator would, so the status now names an unsure one.
 

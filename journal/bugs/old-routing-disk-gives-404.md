@@ -19,3 +19,6 @@ Its first complete round clears the note, so it costs nothing beside a read quor
 
 **The third fix.** The proof under "Left" was wrong: after a power cut only queries must work without the centre, and not 404s or lists. So [every replica that recovers without a read quorum of sure peers is unsure](../old-disks.md#routing-replicas).
 That one rule replaces both fixes above. A group's token that was rotated since can still work again, because queries with it must go on.
+
+That rule first deleted the mark's note, as the study had advised. But placements are exempt from it, so replicas whose marks proved them old then told a recovering host of an old era, which 0.5.0 had refused to do.
+The note is back beside the doubt, and only the doubt is exempt. `RoutingTest.theyTellAHostOfPlacementsUnlessTheirMarksShowOldDisks` failed before.

@@ -80,7 +80,7 @@ final class CatchUpRounds {
 
   /**
    * The same, but replicas count that cannot rule out old disks. Shards wait for this after a power
-   * cut, and so it must not need the centre.
+   * cut, and so it must not need the centre. One whose mark shows an old disk still does not count.
    */
   CompletableFuture<Boolean> joinToLearnPlacements() {
     return joinToLearnPublished(Round::heardOut);
@@ -125,7 +125,7 @@ final class CatchUpRounds {
     started.increment();
     Quorums before = quorums();
     Position own = log.last();
-    boolean counts = voter.counts();
+    boolean counts = voter.mayBeWhole();
     String counted = voter.isSure() ? context.name() : "";
     boolean alone = before.canRead(counted::equals) && voter.isFed();
     return QuorumPoll.take(
@@ -146,7 +146,7 @@ final class CatchUpRounds {
           boolean reached = best.getEpoch() > 0 && hasReached(best);
           boolean enough = isEnough(quorums(), poll, counted);
           boolean heard =
-              quorums().canRead(it -> it.equals(context.name()) ? counts : poll.counts(it));
+              quorums().canRead(it -> it.equals(context.name()) ? counts : poll.mayBeWhole(it));
           return reached && !enough && !quorums().equals(before)
               ? nextRound()
               : completedFuture(new Round(poll, reached && heard, reached && enough));

@@ -74,6 +74,11 @@ final class Voter {
     return counts() && knownOld.isEmpty();
   }
 
+  /** Whether it counts, and its disk has not been shown to be old. */
+  boolean mayBeWhole() {
+    return counts() && !knownOld.isProven();
+  }
+
   /** The log has every published entry, so an old disk has been made good. */
   void onCurrent() {
     if (!knownOld.isEmpty()) {
@@ -93,7 +98,7 @@ final class Voter {
    */
   void recover(long epoch, QuorumPoll peers) {
     if (!log.map().fleet().quorums().canRead(peers::isSure)) {
-      context.store().write(KnownOld.notingCatalog(context.store().incarnation()));
+      context.store().write(KnownOld.doubtingCatalog(context.store().incarnation()));
       knownOld = KnownOld.ofCatalog(context.store());
     }
     log.raiseFloor(peers.best());
@@ -196,6 +201,7 @@ final class Voter {
         .setWhole(log.isWhole())
         .setCounts(counts())
         .setKnownOld(!knownOld.isEmpty())
+        .setUnproven(!knownOld.isEmpty() && !knownOld.isProven())
         .setSequencer(isRecent(heardNanos) ? sequencer : "");
   }
 

@@ -22,12 +22,16 @@ public final class KnownOld {
   private static final byte[] CATALOG_PREFIX = "old-catalog".getBytes(UTF_8);
   private static final int EVERY_SHARD = -1;
 
+  /** In a note of the catalog: the disk may be old, but no mark has shown that. */
+  private static final int UNPROVEN = -2;
+
   private final Set<Integer> shards = new HashSet<>();
   private final Batch clearing = new Batch();
 
   private KnownOld() {}
 
   public static void note(Tables tables, long incarnation) {
+    tables.write(notingCatalog(key(CATALOG_PREFIX, incarnation), EVERY_SHARD));
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
@@ -39,9 +43,13 @@ public final class KnownOld {
   }
 
   /** A batch that notes that the routing replica's catalog may be old. */
-  public static Batch notingCatalog(long incarnation) {
-    return new Batch()
-        .put(Space.STORE, key(CATALOG_PREFIX, incarnation), Ints.toByteArray(EVERY_SHARD));
+  public static Batch doubtingCatalog(long incarnation) {
+    return notingCatalog(
+        Bytes.concat(key(CATALOG_PREFIX, incarnation), Ints.toByteArray(UNPROVEN)), UNPROVEN);
+  }
+
+  private static Batch notingCatalog(byte[] key, int kind) {
+    return new Batch().put(Space.STORE, key, Ints.toByteArray(kind));
   }
 
   private static byte[] key(byte[] prefix, long incarnation) {
@@ -52,7 +60,7 @@ public final class KnownOld {
     return read(store, PREFIX);
   }
 
-  /** The routing replica makes and clears its own notes, and the mark has no say in them. */
+  /** The routing replica has notes of its own, since it clears them in its own time. */
   public static KnownOld ofCatalog(View store) {
     return read(store, CATALOG_PREFIX);
   }
@@ -72,6 +80,11 @@ public final class KnownOld {
 
   public boolean isEmpty() {
     return shards.isEmpty();
+  }
+
+  /** Whether a mark has shown the whole disk to be old. */
+  public boolean isProven() {
+    return shards.contains(EVERY_SHARD);
   }
 
   public boolean includes(int shard) {

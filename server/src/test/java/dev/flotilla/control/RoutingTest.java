@@ -28,6 +28,7 @@ import dev.flotilla.wire.feed.Segment;
 import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.Candidates;
+import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Follow;
 import java.time.Duration;
 import java.util.HashSet;
@@ -39,6 +40,8 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What routing replicas answer when they have missed entries, or lost them. */
 class RoutingTest {
@@ -222,6 +225,26 @@ class RoutingTest {
         disk.wipe();
       }
     });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theyTellAHostOfPlacementsUnlessTheirMarksShowOldDisks(boolean keepsMarks) {
+    List<Machine> replicas =
+        Stream.of("site-1-a", "site-2-a", "site-3-a").map(world::machine).toList();
+    rig.runSeconds(1);
+    List<Image> backups = replicas.stream().map(it -> it.disk().copy()).toList();
+    rig.create("app");
+    rig.controls.forEach(control -> world.machine(control).crash());
+    replicas.forEach(Machine::crash);
+    BiConsumer<Disk, Image> setBack = keepsMarks ? Disk::restoreUnderMark : Disk::restore;
+    replicas.forEach(it -> setBack.accept(it.disk(), backups.get(replicas.indexOf(it))));
+    replicas.forEach(Machine::restart);
+    rig.runSeconds(3);
+
+    var query = PlacementsQuery.newBuilder().setAfterRound(true).setForEras(true).build();
+    assertThat(world.await(rig.call("site-1-a", RoutingCalls.PLACEMENTS, query)).getComplete())
+        .isEqualTo(!keepsMarks);
   }
 
   private void assertUnsureUntilRefilled(BiConsumer<Disk, Image> setBack) {

@@ -80,6 +80,12 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
         && !statuses.getOrDefault(replica, FeedStatus.getDefaultInstance()).getKnownOld();
   }
 
+  /** Whether a replica counts, and its disk has not been shown to be old. */
+  public boolean mayBeWhole(String replica) {
+    FeedStatus status = statuses.getOrDefault(replica, FeedStatus.getDefaultInstance());
+    return counts(replica) && (!status.getKnownOld() || status.getUnproven());
+  }
+
   /** The end of the best log that can be read. */
   public Position best() {
     return statuses.values().stream()
