@@ -16,8 +16,9 @@ interface Recovered {
   deleted: { id: string };
 }
 
-const lost = await Cluster.plan("recovery");
+// Clusters are removed in this order, and the successor backs up into the lost fleet's folder.
 const successor = await Cluster.plan("recovery-successor");
+const lost = await Cluster.plan("recovery");
 const objects = join(lost.dir, "objects");
 await mkdir(objects);
 lost.options.push("--backup", objects);

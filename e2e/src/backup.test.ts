@@ -348,5 +348,6 @@ describe("a fleet that is lost", () => {
     await writeFile(join(repeated.dir, "restoring-shards"), "");
     await repeated.up();
     assert.deepEqual(await appOn(repeated).column(ROWS), [1, 2]);
+    await repeated.down(); // It backs up into the lost fleet's folder, which is removed first.
   });
 });
