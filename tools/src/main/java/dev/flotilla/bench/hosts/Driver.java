@@ -1,76 +1,90 @@
 package dev.flotilla.bench.hosts;
 
+import com.google.common.collect.Streams;
 import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Load;
 import dev.flotilla.bench.load.Popularity;
-import dev.flotilla.bench.load.Population;
 import dev.flotilla.bench.load.Rates;
-import dev.flotilla.bench.load.Workers;
 import dev.flotilla.bench.load.Workload;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Tally;
 import dev.flotilla.bench.scenario.LocalFleet;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import java.util.function.Function;
 
 /** Offers one rate after another to a filled cluster. Each span draws new traffic. */
 final class Driver {
-  static final int CUSTOMER_RATE = 5_000;
-
-  private static final double LIFECYCLES_A_QUERY = 60.0 / CUSTOMER_RATE;
   private static final Duration LATE = Duration.ofSeconds(1);
   private static final Duration POLL = Duration.ofMillis(100);
 
-  private final Workers workers;
-  private final Workload workload;
-  private final Population population;
+  private final List<Traffic> parts;
+  private final Doors doors;
   private final LocalFleet fleet;
   private final Consumer<Sample> witness;
   private final long startNanos = System.nanoTime();
 
+  /** The parts of a load that is being offered. */
+  record Offer(List<Load> loads) {
+    /** Returns once every request has ended. */
+    void stop() {
+      loads.stream().map(Load::drain).toList().forEach(CompletableFuture::join);
+    }
+  }
+
   /** The witness is given every sample. */
-  Driver(
-      Workers workers,
-      Workload workload,
-      Population population,
-      LocalFleet fleet,
-      Consumer<Sample> witness) {
-    this.workers = workers;
-    this.workload = workload;
-    this.population = population;
+  Driver(List<Traffic> parts, Doors doors, LocalFleet fleet, Consumer<Sample> witness) {
+    this.parts = parts;
+    this.doors = doors;
     this.fleet = fleet;
     this.witness = witness;
   }
 
+  /** The queries a second that the load stands for. */
+  double ownRate() {
+    return parts.stream().mapToDouble(part -> part.workload().rate).sum();
+  }
+
   Span offer(double rate, int seconds) throws IOException, InterruptedException {
-    return run(rate, rate * LIFECYCLES_A_QUERY, seconds, Double.POSITIVE_INFINITY);
+    return run(rate, scaledTo(rate), seconds, Double.POSITIVE_INFINITY);
   }
 
   /** Ends as soon as the rate can no longer be held. */
   Span attempt(double rate, int seconds) throws IOException, InterruptedException {
-    return run(rate, rate * LIFECYCLES_A_QUERY, seconds, Span.allowance(rate, seconds));
+    return run(rate, scaledTo(rate), seconds, Span.allowance(rate, seconds));
   }
 
   Span lifecyclesAlone(double lifecycles, int seconds) throws IOException, InterruptedException {
-    return run(0, lifecycles, seconds, Double.POSITIVE_INFINITY);
+    return run(
+        0,
+        workload -> Rates.steady(0, workload.lifecycles > 0 ? lifecycles : 0),
+        seconds,
+        Double.POSITIVE_INFINITY);
   }
 
-  private Span run(double rate, double lifecycles, int seconds, double mostLate)
+  private Function<Workload, Rates> scaledTo(double rate) {
+    double scale = rate / ownRate();
+    return workload -> Rates.steady(workload.rate * scale, workload.lifecycles * scale);
+  }
+
+  private Span run(double rate, Function<Workload, Rates> rates, int seconds, double mostLate)
       throws IOException, InterruptedException {
-    Tally tally = new Tally(workload.timeout());
+    List<Tally> tallies = newTallies();
     LongAdder late = new LongAdder();
     HostsCpu before = HostsCpu.read(fleet);
-    tally.begin();
+    tallies.forEach(Tally::begin);
     long beganNanos = System.nanoTime();
-    Load load =
+    Offer offer =
         start(
-            doors(),
-            rate,
-            lifecycles,
-            tally,
+            doors,
+            rates,
+            tallies,
             sample -> {
               if (sample.kind().isQuery() && isLate(sample)) {
                 late.increment();
@@ -80,8 +94,13 @@ final class Driver {
       Thread.sleep(POLL);
     }
     double offered = secondsSince(beganNanos);
-    load.stop();
-    return new Span(rate, offered, tally.summary(), late.sum(), HostsCpu.read(fleet).since(before));
+    offer.stop();
+    return new Span(
+        rate,
+        offered,
+        tallies.stream().map(Tally::summary).toList(),
+        late.sum(),
+        HostsCpu.read(fleet).since(before));
   }
 
   List<HostMemory> memory() throws IOException {
@@ -89,35 +108,57 @@ final class Driver {
   }
 
   Doors doors() {
-    return Doors.everywhere(workers.edges(), workload.remote);
+    return doors;
+  }
+
+  /** The shard of each database, by its name. */
+  Map<String, Integer> shards(String adminToken) {
+    Map<String, Integer> shards = new HashMap<>();
+    parts.forEach(part -> shards.putAll(part.population().shards(adminToken)));
+    return shards;
   }
 
   /** Starts a load that the caller stops. */
-  Load start(Doors doors, double rate, Consumer<Sample> samples) {
-    return start(doors, rate, rate * LIFECYCLES_A_QUERY, new Tally(workload.timeout()), samples);
+  Offer start(Doors doors, double rate, Consumer<Sample> samples) {
+    return start(doors, scaledTo(rate), newTallies(), samples);
   }
 
   Duration timeout() {
-    return workload.timeout();
+    return parts.getFirst().workload().timeout();
   }
 
   boolean isLate(Sample sample) {
-    return sample.chargedNanos(workload.timeout()) > LATE.toNanos();
+    return sample.chargedNanos(timeout()) > LATE.toNanos();
+  }
+
+  private List<Tally> newTallies() {
+    return parts.stream().map(_ -> new Tally(timeout())).toList();
+  }
+
+  private Offer start(
+      Doors doors, Function<Workload, Rates> rates, List<Tally> tallies, Consumer<Sample> samples) {
+    return new Offer(
+        Streams.zip(
+                parts.stream(),
+                tallies.stream(),
+                (part, tally) -> start(part, doors, rates.apply(part.workload()), tally, samples))
+            .toList());
   }
 
   private Load start(
-      Doors doors, double rate, double lifecycles, Tally tally, Consumer<Sample> samples) {
+      Traffic part, Doors doors, Rates rates, Tally tally, Consumer<Sample> samples) {
+    Workload workload = part.workload();
     workload.seed = System.nanoTime();
     Popularity popularity =
-        new Popularity(population.databases().size(), workload.zipf, workload.drift);
+        new Popularity(part.population().databases().size(), workload.zipf, workload.drift);
     double drifted = secondsSince(startNanos);
     return new Load(
-        workers,
+        part.workers(),
         workload,
-        population,
+        part.population(),
         (random, seconds) -> popularity.draw(random, drifted + seconds),
         doors,
-        Rates.steady(rate, lifecycles),
+        rates,
         samples.andThen(tally).andThen(witness),
         tally::sentLate);
   }

@@ -17,8 +17,6 @@ import java.util.List;
 
 /** The accounts and databases of a filled cluster, in a file, for later runs to query. */
 record KeptDatabases(LoadShape shape, List<Owner> accounts, List<Entry> databases) {
-  static final String NAME = "load.json";
-
   private static final ObjectMapper JSON = new ObjectMapper();
 
   record Owner(String slug, String apiToken, String groupToken) {}
@@ -26,7 +24,11 @@ record KeptDatabases(LoadShape shape, List<Owner> accounts, List<Entry> database
   /** The account and the app are places in their lists. */
   record Entry(int account, int app, String name, String id, String token, int blocks) {}
 
-  static void write(Path dir, LoadShape shape, Population population) throws IOException {
+  static Path file(Path dir, Workload workload) {
+    return dir.resolve(workload.prefix + "load.json");
+  }
+
+  static void write(Path file, LoadShape shape, Population population) throws IOException {
     List<Account> accounts = population.accounts();
     List<String> lookUps = Apps.ALL.stream().map(App::lookUp).toList();
     List<Owner> owners =
@@ -42,13 +44,13 @@ record KeptDatabases(LoadShape shape, List<Owner> accounts, List<Entry> database
                     it.token,
                     it.blocks))
             .toList();
-    JSON.writeValue(dir.resolve(NAME).toFile(), new KeptDatabases(shape, owners, entries));
+    JSON.writeValue(file.toFile(), new KeptDatabases(shape, owners, entries));
   }
 
   /** Earlier runs have written to them, so a count in an answer has a lower bound alone. */
   static Population read(Path dir, LoadShape shape, Workers workers, Workload workload)
       throws IOException {
-    KeptDatabases kept = JSON.readValue(dir.resolve(NAME).toFile(), KeptDatabases.class);
+    KeptDatabases kept = JSON.readValue(file(dir, workload).toFile(), KeptDatabases.class);
     checkArgument(kept.shape == shape, "%s was filled for the %s load", dir, kept.shape);
     List<Account> accounts =
         kept.accounts.stream()

@@ -5,8 +5,6 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.flotilla.bench.app.Database;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.load.Doors;
-import dev.flotilla.bench.load.Load;
-import dev.flotilla.bench.load.Population;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Sample.Kind;
 import dev.flotilla.bench.measure.Waits;
@@ -27,14 +25,14 @@ import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
 /** Kills nodes under the load, and says how the queries fared. */
-record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population population) {
+record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet) {
   private static final Duration LEAD_IN = Duration.ofSeconds(3);
   private static final Duration ABSENCE = Duration.ofSeconds(15);
 
   /** Says from which second on 99% of each second's queries were answered. */
   String killAll(double rate, int seconds) throws IOException, InterruptedException {
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
-    Load load = driver.start(driver.doors(), rate, samples::add);
+    Driver.Offer load = driver.start(driver.doors(), rate, samples::add);
     Thread.sleep(LEAD_IN);
     long killedNanos = System.nanoTime();
     fleet.kill(cluster.nodes());
@@ -61,11 +59,11 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
   /** The host's edge dies with it, so its clients use the next edge, as behind a load balancer. */
   String killOneHost(double rate, int seconds) throws IOException, InterruptedException {
     Node victim = fleet.withRole("host").getFirst();
-    Map<String, Integer> shards = population.shards(cluster.adminToken());
+    Map<String, Integer> shards = driver.shards(cluster.adminToken());
     Set<Integer> led = fleet.shardsLedBy(victim);
     Waits ledThere = new Waits();
     Waits ledElsewhere = new Waits();
-    Load load =
+    Driver.Offer load =
         driver.start(
             new FromEdge(driver.doors(), () -> 1),
             rate,
@@ -98,7 +96,8 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, Population 
     List<Node> victim = List.of(fleet.withRole("host").getFirst());
     Queue<Sample> samples = new ConcurrentLinkedQueue<>();
     AtomicInteger firstEdge = new AtomicInteger(1);
-    Load load = driver.start(new FromEdge(driver.doors(), firstEdge::get), rate, samples::add);
+    Driver.Offer load =
+        driver.start(new FromEdge(driver.doors(), firstEdge::get), rate, samples::add);
     Thread.sleep(LEAD_IN);
     fleet.kill(victim);
     Thread.sleep(ABSENCE);

@@ -15,13 +15,19 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * A local cluster with node TLS, in which each host is started on a core of its own.
+ * A local cluster with node TLS, in which each host is started on cores of its own.
  *
  * @param program the {@code flotilla} command that the nodes come from
  */
 record PinnedCluster(Path program, Path dir, Cores cores) {
+  /** The target's sites have 18 GiB for five cores. */
+  private static final double MEMORY_MIB_A_CORE = 18_432 / 5.0;
+
+  private static final long LEAST_MEMORY_MIB = 4_096;
+
   /** Stops the folder's nodes if they run, and starts them with their data and this program. */
-  ClusterFile start(int port, int sites) throws IOException, InterruptedException {
+  ClusterFile start(int port, int sites, int siteDelayMillis)
+      throws IOException, InterruptedException {
     stop();
     flotilla("warm");
     flotilla(
@@ -31,15 +37,15 @@ record PinnedCluster(Path program, Path dir, Cores cores) {
         "--dir=" + dir,
         "--port=" + port,
         "--sites=" + sites,
+        "--site-delay=" + siteDelayMillis,
         "--nodes-per-site=" + cores.hosts().size() / sites);
     // A JVM counts its cores once, so the nodes are started anew.
     stop();
     ClusterFile unpinned = ClusterFile.read(dir);
-    Iterator<Integer> free = cores.hosts().iterator();
+    Iterator<List<Integer>> free = cores.hosts().iterator();
     List<Node> nodes = new ArrayList<>();
     for (Node node : unpinned.nodes()) {
-      nodes.add(
-          pin(node, node.roles().contains("host") ? free.next().toString() : cores.restAsList()));
+      nodes.add(pin(node, node.roles().contains("host") ? free.next() : cores.control()));
     }
     try (LocalFleet fleet = new LocalFleet(with(unpinned, nodes))) {
       fleet.start(nodes);
@@ -68,11 +74,14 @@ record PinnedCluster(Path program, Path dir, Cores cores) {
   void standAside() throws IOException, InterruptedException {
     run(
         List.of(
-            "taskset", "-acp", cores.restAsList(), Long.toString(ProcessHandle.current().pid())));
+            "taskset",
+            "-acp",
+            Cores.asList(cores.generator()),
+            Long.toString(ProcessHandle.current().pid())));
   }
 
-  private static Node pin(Node node, String cores) {
-    List<String> command = new ArrayList<>(List.of("taskset", "-c", cores));
+  private static Node pin(Node node, List<Integer> cores) {
+    List<String> command = new ArrayList<>(List.of("taskset", "-c", Cores.asList(cores)));
     command.addAll(node.command());
     command.removeIf(option -> option.startsWith("-XX:ActiveProcessorCount="));
     return with(node, node.pid(), command);
@@ -100,8 +109,12 @@ record PinnedCluster(Path program, Path dir, Cores cores) {
     run(command);
   }
 
-  private static void run(List<String> command) throws IOException, InterruptedException {
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+  private void run(List<String> command) throws IOException, InterruptedException {
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    long memoryMib =
+        Math.max(LEAST_MEMORY_MIB, Math.round(cores.ofLargestHost() * MEMORY_MIB_A_CORE));
+    builder.environment().putIfAbsent("FLOTILLA_MEMORY_MIB", Long.toString(memoryMib));
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     checkState(process.waitFor() == 0, "%s failed:\n%s", String.join(" ", command), output);
   }

@@ -3,9 +3,11 @@ package dev.flotilla.bench.hosts;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.bench.load.Audit;
+import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Population;
 import dev.flotilla.bench.load.Workers;
 import dev.flotilla.bench.load.Workload;
@@ -15,6 +17,9 @@ import dev.flotilla.client.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,16 +33,18 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "small-hosts",
     description = {
-      "Start three hosts of one core each, fill them, and measure a realistic load.",
+      "Start three sites on cores of their own, fill them, and measure a realistic load.",
       "The hosts take the caller's first cores. Control and the generator share the rest."
     },
     showDefaultValues = true,
     sortOptions = false)
 public final class SmallHosts implements Callable<Integer> {
-  private static final int SITES = 3;
   private static final int LARGE_WRITES_AT_ONCE = 12;
 
-  @Parameters(index = "0", paramLabel = "LOAD", description = "usual, wide or full.")
+  @Parameters(
+      index = "0",
+      paramLabel = "LOAD",
+      description = "usual, wide, full, leader or region.")
   String load = "";
 
   @Parameters(
@@ -46,14 +53,14 @@ public final class SmallHosts implements Callable<Integer> {
       converter = Step.Parser.class,
       description = {
         "What to measure, in order. Each takes :SECONDS, and lasts a minute without.",
-        "RATE: that many queries a second, and a lifecycle for every 83.",
+        "RATE: that many queries a second, with the load's share of lifecycles.",
         "peak: find the highest rate with 99.99%% answered within a second.",
         "N%%: that share of the peak. lifecycles: 200 a second, and no query.",
         "memory: at the last rate, print each host's memory after each minute.",
         "crash: at the last rate, kill and start every node. kill: kill one host.",
         "return: at the last rate, start a host that was killed."
       })
-  List<Step> steps = List.of(Step.CUSTOMER, Step.CUSTOMER);
+  List<Step> steps = List.of();
 
   @Option(
       names = "--dir",
@@ -66,6 +73,16 @@ public final class SmallHosts implements Callable<Integer> {
 
   @Option(names = "--hosts-per-site", description = "Hosts in each of the three sites.")
   int hostsPerSite = 1;
+
+  @Option(
+      names = "--cores",
+      split = ",",
+      paramLabel = "N",
+      description = "The cores of a host at each site, such as 8,4,4, and not the load's own.")
+  @Nullable List<Integer> cores;
+
+  @Option(names = "--homes", description = "The sites that have databases, and not the load's own.")
+  @Nullable Integer homes;
 
   @Option(
       names = "--servers",
@@ -95,34 +112,58 @@ public final class SmallHosts implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     LoadShape shape = LoadShape.valueOf(load.toUpperCase(Locale.ROOT));
+    List<Workload> workloads = shape.workloads(requireNonNullElse(databases, shape.databases));
+    int homeSites = requireNonNullElse(homes, shape.homes());
+    checkArgument(homeSites >= 1 && homeSites <= LoadShape.SITES, "--homes must be 1, 2 or 3");
     List<Path> files = MoreFiles.listFiles(Files.createDirectories(dir));
-    boolean filled = files.contains(dir.resolve(KeptDatabases.NAME));
+    boolean filled = files.contains(KeptDatabases.file(dir, workloads.getLast()));
     checkArgument(filled || files.isEmpty(), "%s is not empty, and holds no filled cluster", dir);
-    Path program =
-        servers == null
-            ? Path.of(System.getProperty("flotilla.command", "flotilla"))
-            : servers.resolve("bin/flotilla");
-    PinnedCluster pinned = new PinnedCluster(program, dir, Cores.ofCaller(SITES * hostsPerSite));
+    PinnedCluster pinned = new PinnedCluster(program(), dir, Cores.ofCaller(hostSizes(shape)));
     Thread cleanUp = new Thread(() -> delete(pinned));
-    Runtime.getRuntime().addShutdownHook(cleanUp);
-    if (filled && keep) {
-      Runtime.getRuntime().removeShutdownHook(cleanUp);
+    if (!(filled && keep)) {
+      Runtime.getRuntime().addShutdownHook(cleanUp);
     }
     ClusterFile cluster =
-        filled && !restart ? pinned.recordPids(ClusterFile.read(dir)) : pinned.start(port, SITES);
+        filled && !restart
+            ? pinned.recordPids(ClusterFile.read(dir))
+            : pinned.start(port, LoadShape.SITES, shape.siteDelayMillis());
     pinned.standAside();
-    Workload workload = shape.workload(requireNonNullElse(databases, shape.databases));
-    int threads = Math.clamp(pinned.cores().rest().size() - 1, 1, 4);
-    try (Workers workers = new Workers(cluster.edges(), threads, workload.timeout())) {
-      Population population =
-          filled
-              ? KeptDatabases.read(dir, shape, workers, workload)
-              : fill(shape, cluster, workers, workload);
+    List<ClusterFile.Edge> homeEdges = cluster.edges().subList(0, homeSites * hostsPerSite);
+    int threads = Math.max(1, pinned.cores().generatorThreads() / workloads.size());
+    try (Closer closer = Closer.create()) {
+      List<Traffic> parts = new ArrayList<>();
+      for (Workload workload : workloads) {
+        Workers workers = new Workers(cluster.edges(), threads, workload.timeout());
+        closer.register(workers::close);
+        Workers atHome = workers.only(homeEdges::contains);
+        Population population =
+            filled
+                ? KeptDatabases.read(dir, shape, atHome, workload)
+                : fill(shape, cluster, atHome, workload);
+        parts.add(new Traffic(workers, workload, population));
+      }
       if (keep) {
         Runtime.getRuntime().removeShutdownHook(cleanUp);
       }
-      return measure(cluster, workers, workload, population, filled);
+      Doors doors = Doors.among(cluster.edges(), homeEdges.size(), workloads.getFirst().remote);
+      return measure(cluster, parts, doors, filled);
     }
+  }
+
+  private Path program() {
+    return servers == null
+        ? Path.of(System.getProperty("flotilla.command", "flotilla"))
+        : servers.resolve("bin/flotilla");
+  }
+
+  private List<Integer> hostSizes(LoadShape shape) {
+    List<Integer> bySite = requireNonNullElse(cores, shape.cores);
+    checkArgument(
+        bySite.size() == LoadShape.SITES && Collections.min(bySite) > 0,
+        "--cores takes three numbers, each at least 1");
+    return bySite.stream()
+        .flatMap(size -> Collections.nCopies(hostsPerSite, size).stream())
+        .toList();
   }
 
   private Population fill(LoadShape shape, ClusterFile cluster, Workers workers, Workload workload)
@@ -134,38 +175,36 @@ public final class SmallHosts implements Callable<Integer> {
         workload.databases,
         LARGE_WRITES_AT_ONCE,
         index -> population.grow(index, shape.blocks(index)));
-    KeptDatabases.write(dir, shape, population);
+    KeptDatabases.write(KeptDatabases.file(dir, workload), shape, population);
     System.out.printf(
         "Filled %s databases in %s s%n",
         workload.databases, (System.nanoTime() - startNanos) / 1_000_000_000);
     return population;
   }
 
-  private int measure(
-      ClusterFile cluster,
-      Workers workers,
-      Workload workload,
-      Population population,
-      boolean usedBefore)
+  private int measure(ClusterFile cluster, List<Traffic> parts, Doors doors, boolean usedBefore)
       throws IOException, InterruptedException {
-    Tally all = new Tally(workload.timeout());
-    Audit audit = new Audit(workers, population, all);
-    Map<String, Long> countedBefore = usedBefore ? audit.counted() : Map.of();
+    Tally all = new Tally(parts.getFirst().workload().timeout());
+    List<Audit> audits =
+        parts.stream().map(part -> new Audit(part.workers(), part.population(), all)).toList();
+    Map<String, Long> countedBefore = new HashMap<>();
+    if (usedBefore) {
+      audits.forEach(audit -> countedBefore.putAll(audit.counted()));
+    }
     SlowQueries slow = new SlowQueries();
     try (LocalFleet fleet = new LocalFleet(cluster)) {
-      Driver driver =
-          new Driver(
-              workers, workload, population, fleet, slowFile == null ? all : all.andThen(slow));
-      StepRunner runner =
-          new StepRunner(driver, new Outages(driver, cluster, fleet, population), System.out);
-      for (Step step : steps) {
+      Driver driver = new Driver(parts, doors, fleet, slowFile == null ? all : all.andThen(slow));
+      StepRunner runner = new StepRunner(driver, new Outages(driver, cluster, fleet), System.out);
+      Step own = new Step(Step.Kind.RATE, (int) driver.ownRate(), Step.MINUTE);
+      for (Step step : steps.isEmpty() ? List.of(own, own) : steps) {
         runner.take(step);
       }
     }
     if (slowFile != null) {
       slow.write(slowFile);
     }
-    audit.charges(countedBefore, Audit.USAGE_LAG).stream()
+    audits.stream()
+        .flatMap(audit -> audit.charges(countedBefore, Audit.USAGE_LAG).stream())
         .filter(charge -> !charge.addsUp())
         .forEach(charge -> all.wrong(charge.toString()));
     Tally.Summary verdicts = all.summary();

@@ -11,8 +11,6 @@ import picocli.CommandLine.ITypeConverter;
 record Step(Kind kind, int number, int seconds) {
   static final int MINUTE = 60;
 
-  static final Step CUSTOMER = new Step(Kind.RATE, Driver.CUSTOMER_RATE, MINUTE);
-
   enum Kind {
     RATE,
     SHARE_OF_PEAK,

@@ -14,7 +14,7 @@ final class StepRunner {
   private final PrintStream out;
 
   /** The search for the peak starts from the last rate that was offered, and outages come at it. */
-  private double lastRate = Driver.CUSTOMER_RATE;
+  private double lastRate;
 
   private double peak;
 
@@ -22,6 +22,7 @@ final class StepRunner {
     this.driver = driver;
     this.outages = outages;
     this.out = out;
+    this.lastRate = driver.ownRate();
   }
 
   void take(Step step) throws IOException, InterruptedException {

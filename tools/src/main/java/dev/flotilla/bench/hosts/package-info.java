@@ -1,2 +1,2 @@
-/** The realistic loads, on three hosts of one core each: what {@code bin/load} runs. */
+/** The realistic loads, on three sites with cores of their own: what {@code bin/load} runs. */
 package dev.flotilla.bench.hosts;

@@ -28,12 +28,17 @@ public interface Doors {
 
   /** For a cluster on one machine: every edge is some database's home, and none is far. */
   static Doors everywhere(List<ClusterFile.Edge> edges, double remoteShare) {
+    return among(edges, edges.size(), remoteShare);
+  }
+
+  /** The same, but only the first {@code homes} edges are some database's home. */
+  static Doors among(List<ClusterFile.Edge> edges, int homes, double remoteShare) {
     int[][] others = new int[edges.size()][];
     Arrays.setAll(others, home -> outside(edges, edges.get(home).site()));
     return new Doors() {
       @Override
       public int home(int index) {
-        return index % edges.size();
+        return index % homes;
       }
 
       @Override

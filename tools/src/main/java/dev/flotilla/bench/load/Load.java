@@ -82,7 +82,13 @@ public final class Load {
 
   /** Returns once every request has ended. */
   public void stop() {
-    pacers.stream().map(Pacer::stop).toList().forEach(CompletableFuture::join);
+    drain().join();
+  }
+
+  /** Sends no more, and completes once every request has ended. */
+  public CompletableFuture<Void> drain() {
+    return CompletableFuture.allOf(
+        pacers.stream().map(Pacer::stop).toArray(CompletableFuture[]::new));
   }
 
   private long nanosAt(double seconds) {

@@ -92,7 +92,7 @@ public final class Population {
   CompletableFuture<Void> create(int index) {
     RandomGenerator random = new SplittableRandom(workload.seed * databases.length + index);
     Account account = anyAccount(random);
-    String name = name(index);
+    String name = workload.prefix + name(index);
     return workers
         .insist(index, () -> account.at(home(index)).createDatabase(name, Account.GROUP, name))
         .thenCompose(reply -> {

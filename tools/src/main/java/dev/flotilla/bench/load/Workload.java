@@ -65,6 +65,9 @@ public final class Workload {
   @Option(names = "--seed", description = "The seed of the traffic.")
   public long seed = 1;
 
+  /** What the databases' names start with, where several workloads run side by side. */
+  public String prefix = "";
+
   public Duration timeout() {
     return Duration.ofSeconds(timeoutSeconds);
   }

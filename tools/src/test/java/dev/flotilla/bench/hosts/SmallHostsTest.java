@@ -16,9 +16,20 @@ import org.junit.jupiter.api.Test;
 class SmallHostsTest {
   @Test
   void hostsTakeTheFirstCores() {
-    assertThat(Cores.parse("2-3,8,10-11", 3))
-        .isEqualTo(new Cores(List.of(2, 3, 8), List.of(10, 11)));
-    assertThatThrownBy(() -> Cores.parse("0-2", 3)).hasMessageContaining("needs 4 cores");
+    List<Integer> rest = List.of(10, 11);
+    assertThat(Cores.parse("2-3,8,10-11", List.of(1, 1, 1)))
+        .isEqualTo(new Cores(List.of(List.of(2), List.of(3), List.of(8)), rest, rest));
+    assertThatThrownBy(() -> Cores.parse("0-2", List.of(1, 1, 1)))
+        .hasMessageContaining("needs 4 cores");
+  }
+
+  @Test
+  void controlGetsItsOwnCoresOnALargeMachine() {
+    Cores cores = Cores.parse("0-31", LoadShape.REGION.cores);
+
+    assertThat(cores.hosts().getLast()).containsExactly(10, 11, 12, 13, 14);
+    assertThat(cores.control()).containsExactly(15, 16);
+    assertThat(cores.generator()).startsWith(17).endsWith(31);
   }
 
   @Test
@@ -77,7 +88,7 @@ class SmallHostsTest {
   @Test
   void readsSteps() {
     Step.Parser parser = new Step.Parser();
-    assertThat(parser.convert("5000")).isEqualTo(Step.CUSTOMER);
+    assertThat(parser.convert("5000")).isEqualTo(new Step(Step.Kind.RATE, 5_000, 60));
     assertThat(parser.convert("70%:20")).isEqualTo(new Step(Step.Kind.SHARE_OF_PEAK, 70, 20));
     assertThat(parser.convert("peak:10")).isEqualTo(new Step(Step.Kind.PEAK, 0, 10));
     assertThatThrownBy(() -> parser.convert("0")).isInstanceOf(IllegalArgumentException.class);
