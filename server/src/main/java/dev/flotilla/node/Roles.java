@@ -192,7 +192,7 @@ public final class Roles {
       port.serve(host.queries());
       port.inquiries().answerFor(host.jobRunner().sender());
       port.watchCatchUp(host.replicas()::isCatchingUp);
-      port.testifyWith(host.replicas()::testify);
+      port.ackWith(host.replicas()::leaderAck);
 
       port.serveReads(host.readers()::newEngine);
       handOvers.add(host.readers()::report);

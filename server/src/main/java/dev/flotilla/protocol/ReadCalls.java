@@ -6,7 +6,7 @@ import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.order.Moment;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.read.Fetch;
 import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.Heard;
@@ -42,8 +42,8 @@ public final class ReadCalls {
           379, "read.ask.quickly", Lane.REQUEST, QuickQuestion.parser(), QuickNews.parser());
 
   /** To the witness of a quick question. */
-  public static final Method<Summons, Testimony> SUMMON =
-      new Method<>(389, "read.summon", Lane.REQUEST, Summons.parser(), Testimony.parser());
+  public static final Method<Summons, LeaderAck> SUMMON =
+      new Method<>(389, "read.summon", Lane.REQUEST, Summons.parser(), LeaderAck.parser());
 
   /** To a leader, for at most {@link CopyCalls#MAX_PAGES}. */
   public static final Method<Fetch, Pages> FETCH =

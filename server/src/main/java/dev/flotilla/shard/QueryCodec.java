@@ -9,7 +9,7 @@ import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.transport.Messages;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.Query;
@@ -43,8 +43,8 @@ public final class QueryCodec {
     if (call.isClientInDoubt) {
       WireWriter.number(out, Query.CLIENT_IN_DOUBT_FIELD_NUMBER, 1);
     }
-    if (call.testimony.getTerm() != 0) {
-      write(out, Query.TESTIMONY_FIELD_NUMBER, call.testimony);
+    if (call.leaderAck.getTerm() != 0) {
+      write(out, Query.LEADER_ACK_FIELD_NUMBER, call.leaderAck);
     }
     int attempt = WireWriter.begin(out, Query.ATTEMPT_FIELD_NUMBER);
     WireWriter.fixed(out, Attempt.EDGE_FIELD_NUMBER, call.edge);
@@ -66,7 +66,7 @@ public final class QueryCodec {
     call.era = 0;
     call.endsWithEdge = false;
     call.isClientInDoubt = false;
-    call.testimony = Testimony.getDefaultInstance();
+    call.leaderAck = LeaderAck.getDefaultInstance();
     int requestsEnd = 0;
     try {
       for (query.open(bytes); query.next(); ) {
@@ -82,7 +82,7 @@ public final class QueryCodec {
           case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
           case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
           case Query.CLIENT_IN_DOUBT_FIELD_NUMBER -> call.isClientInDoubt = query.number() != 0;
-          case Query.TESTIMONY_FIELD_NUMBER -> call.testimony = parse(Testimony.parser());
+          case Query.LEADER_ACK_FIELD_NUMBER -> call.leaderAck = parse(LeaderAck.parser());
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}
         }

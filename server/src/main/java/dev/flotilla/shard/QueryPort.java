@@ -15,7 +15,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.Pool;
 import dev.flotilla.transport.Network;
 import dev.flotilla.transport.Network.Replies;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
 import java.util.function.BiFunction;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryPort {
   /** This node's replicas, which speak for their leaders. See {@link Replica#isConfirmedBy}. */
   public interface Followers {
-    Testimony testify(int shard, String leader);
+    LeaderAck leaderAck(int shard, String leader);
   }
 
   private final NodeContext context;
@@ -39,7 +39,7 @@ public final class QueryPort {
   private final Pool<Remote> pool = new Pool<>(Remote::new);
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
 
-  private Followers followers = (_, _) -> Testimony.getDefaultInstance();
+  private Followers followers = (_, _) -> LeaderAck.getDefaultInstance();
   private BiFunction<Loop, QueryScheduler, QueryCall.Reader> readers =
       (_, _) -> QueryCall.Reader.NONE;
   private BooleanSupplier isCatchingUp = () -> false;
@@ -75,13 +75,13 @@ public final class QueryPort {
     }
   }
 
-  public void testifyWith(Followers replicas) {
+  public void ackWith(Followers replicas) {
     followers = replicas;
   }
 
   /** For a query that is being sent to {@code leader}, which may then answer it with no round. */
-  public Testimony testify(int shard, String leader) {
-    return followers.testify(shard, leader);
+  public LeaderAck leaderAck(int shard, String leader) {
+    return followers.leaderAck(shard, leader);
   }
 
   /** For a loop that serves clients. */

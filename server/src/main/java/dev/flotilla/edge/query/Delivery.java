@@ -21,7 +21,7 @@ import dev.flotilla.shard.Forwarding;
 import dev.flotilla.shard.LeaderSearch;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Detour;
 import dev.flotilla.wire.shard.Settle;
@@ -194,7 +194,7 @@ final class Delivery extends SentQuery {
     heavy = false;
     era = knownEra();
     isClientInDoubt = hasWaited && hangUpCheck().isNeeded();
-    testimony = Testimony.getDefaultInstance();
+    leaderAck = LeaderAck.getDefaultInstance();
     return true;
   }
 
@@ -214,7 +214,7 @@ final class Delivery extends SentQuery {
         deliveries.add(attempt, this);
       }
     } else {
-      testimony = deliveries.port.testify(route.getShard(), node);
+      leaderAck = deliveries.port.leaderAck(route.getShard(), node);
       holder = Holder.NETWORK;
       deliveries.add(attempt, this);
       deliveries.context.network().call(node, this);

@@ -112,7 +112,7 @@ final class ObjectPort implements ShardPort, LeaderFeature {
 
   @Override
   public boolean isConfirmedBy(QueryCall call) {
-    return replica.isConfirmedBy(call.edgeNode, call.testimony);
+    return replica.isConfirmedBy(call.edgeNode, call.leaderAck);
   }
 
   @Override

@@ -32,7 +32,7 @@ import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.read.Fetch;
 import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.News;
@@ -152,7 +152,7 @@ public final class HotDatabases implements CommitObserver {
     checkNear(copy);
     Route route = question.getRoute();
     CompletableFuture<DatabaseObject> confirmed =
-        leader.replica().isConfirmedBy(copy, question.getTestimony())
+        leader.replica().isConfirmedBy(copy, question.getLeaderAck())
             ? completedFuture(leader.openObject(route))
             : confirm(route);
     return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
@@ -160,7 +160,7 @@ public final class HotDatabases implements CommitObserver {
 
   QuickNews answerQuickly(String copy, QuickQuestion asked) {
     checkNear(copy);
-    Testimony needed =
+    LeaderAck needed =
         leader
             .replica()
             .neededFrom(asked.getWitness())

@@ -9,7 +9,7 @@ import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Network;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Question;
 import dev.flotilla.wire.read.QuickNews;
@@ -46,7 +46,7 @@ final class QuickQuestions {
 
   void serve() {
     network.serve(ReadCalls.ASK_QUICKLY, (copy, asked) -> reply(copy, answer(copy, asked)));
-    network.serve(ReadCalls.SUMMON, (copy, summons) -> reply(copy, testify(summons)));
+    network.serve(ReadCalls.SUMMON, (copy, summons) -> reply(copy, leaderAck(summons)));
   }
 
   /** Gives news that has every commit which was acknowledged before this call. */
@@ -68,7 +68,7 @@ final class QuickQuestions {
     return news;
   }
 
-  private CompletableFuture<Testimony> summon(String witness, Summons summons) {
+  private CompletableFuture<LeaderAck> summon(String witness, Summons summons) {
     return network
         .call(witness, ReadCalls.SUMMON, summons, TIMEOUT)
         .whenComplete((_, thrown) -> {
@@ -78,8 +78,8 @@ final class QuickQuestions {
         });
   }
 
-  private static News check(QuickNews answer, Testimony testimony) {
-    if (!Replica.meets(testimony, answer.getNeeded())) {
+  private static News check(QuickNews answer, LeaderAck ack) {
+    if (!Replica.meets(ack, answer.getNeeded())) {
       throw Code.UNAVAILABLE.because("the witness does not follow that leader");
     }
     return answer.getNews();
@@ -107,8 +107,8 @@ final class QuickQuestions {
     return led.answerQuickly(copy, asked);
   }
 
-  private Testimony testify(Summons summons) {
-    return host.testify(summons.getShard(), summons.getLeader());
+  private LeaderAck leaderAck(Summons summons) {
+    return host.leaderAck(summons.getShard(), summons.getLeader());
   }
 
   /** It leaves ahead of the queries that this turn will run. */

@@ -101,7 +101,7 @@ final class ReadBarriers {
     }
     host.count(call, object.database());
     Replica replica = led.leader.replica();
-    return replica.leadsAlone() || replica.isConfirmedBy(call.edgeNode, call.testimony)
+    return replica.leadsAlone() || replica.isConfirmedBy(call.edgeNode, call.leaderAck)
         ? ReadBarrier.OPEN
         : led.quorum;
   }

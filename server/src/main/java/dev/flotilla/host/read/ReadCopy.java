@@ -131,7 +131,7 @@ final class ReadCopy extends Copy {
     if (isQuick) {
       askQuickly(number, leader, question.build());
     } else {
-      askPlainly(number, question.setTestimony(node.host().testify(shard, leader)).build());
+      askPlainly(number, question.setLeaderAck(node.host().leaderAck(shard, leader)).build());
     }
   }
 

@@ -3,7 +3,7 @@ package dev.flotilla.host.read;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Grant;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +13,7 @@ public interface ReadHost {
   @Nullable HotDatabases leaderHere(int shard, int era);
 
   /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
-  Testimony testify(int shard, String leader);
+  LeaderAck leaderAck(int shard, String leader);
 
   /** Counts a read that this host serves as its database's leader, as it would any query. */
   void count(QueryCall read, Database database);

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
 import dev.flotilla.raft.log.Memberships;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * How a leader learns that no other member has been elected. It numbers rounds, which its followers
- * answer with a {@link Testimony}, or in reply to a heartbeat. Time decides only who is asked, and
+ * answer with a {@link LeaderAck}, or in reply to a heartbeat. Time decides only who is asked, and
  * never what is confirmed, since a clock can stand still.
  */
 public final class Confirmation {
@@ -24,9 +24,7 @@ public final class Confirmation {
   private final Raft raft;
   private final Map<String, Progress> followers;
 
-  /**
-   * The followers that have been late with a testimony or refused one, and have not answered since.
-   */
+  /** The followers that have been late with an ack or refused one, and have not answered since. */
   private final Set<String> doubted = new HashSet<>();
 
   private @Nullable Choice choice;
@@ -40,12 +38,12 @@ public final class Confirmation {
   }
 
   /** What a replica can say now in support of {@code leader}. With nothing, its term is 0. */
-  public static Testimony testify(Raft replica, String leader) {
+  public static LeaderAck leaderAck(Raft replica, String leader) {
     if (!(replica.role() instanceof Follower follower && follower.follows(leader))
         || replica.log.membership().getLivesOrDefault(replica.node.name(), 0) > replica.life()) {
-      return Testimony.getDefaultInstance();
+      return LeaderAck.getDefaultInstance();
     }
-    return Testimony.newBuilder()
+    return LeaderAck.newBuilder()
         .setTerm(replica.term())
         .setLife(replica.life())
         .setLeadersLife(replica.hardState.lives.of(leader))
@@ -67,17 +65,17 @@ public final class Confirmation {
   }
 
   /** Whether it shows, with no round, that no other member had been elected when it was given. */
-  public boolean isConfirmedBy(String node, Testimony testimony) {
-    return counts(node, testimony) && isQuorumWith(node);
+  public boolean isConfirmedBy(String node, LeaderAck ack) {
+    return counts(node, ack) && isQuorumWith(node);
   }
 
   /** What somebody else would need to hear from a node, to the same end. See {@link #meets}. */
-  public Optional<Testimony> neededFrom(String node) {
+  public Optional<LeaderAck> neededFrom(String node) {
     return isQuorumWith(node) ? Optional.of(expectedOf(node)) : Optional.empty();
   }
 
   /** Neither end may be on a disk that the other knows it to have left behind. */
-  public static boolean meets(Testimony given, Testimony needed) {
+  public static boolean meets(LeaderAck given, LeaderAck needed) {
     return given.getTerm() == needed.getTerm()
         && given.getLife() >= needed.getLife()
         && given.getLeadersLife() <= needed.getLeadersLife();
@@ -114,17 +112,17 @@ public final class Confirmation {
   }
 
   /** Takes what a node said when it was asked after the start of {@code round}. */
-  public void onTestimony(String node, long round, Testimony testimony) {
+  public void onAck(String node, long round, LeaderAck ack) {
     Progress progress = followers.get(node);
-    if (progress != null && counts(node, testimony)) {
-      progress.onTestified(round);
+    if (progress != null && counts(node, ack)) {
+      progress.onAck(round);
       onAnswerFrom(node);
     } else {
       doubt(node, round);
     }
   }
 
-  /** A node has not testified for {@code round}, so others are to be asked. */
+  /** A node has given no ack for {@code round}, so others are to be asked. */
   public void doubt(String node, long round) {
     if (followers.containsKey(node) && doubted.add(node)) {
       choice = null;
@@ -147,12 +145,12 @@ public final class Confirmation {
     count();
   }
 
-  private boolean counts(String node, Testimony testimony) {
-    return meets(testimony, expectedOf(node));
+  private boolean counts(String node, LeaderAck ack) {
+    return meets(ack, expectedOf(node));
   }
 
-  private Testimony expectedOf(String node) {
-    return Testimony.newBuilder()
+  private LeaderAck expectedOf(String node) {
+    return LeaderAck.newBuilder()
         .setTerm(raft.term())
         .setLife(raft.hardState.lives.of(node))
         .setLeadersLife(raft.life())

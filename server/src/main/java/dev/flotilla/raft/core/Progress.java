@@ -165,11 +165,11 @@ public final class Progress {
 
   void onConfirmed(long answered) {
     roundTrip.onAnswered(answered, raft.now());
-    onTestified(answered);
+    onAck(answered);
   }
 
-  /** Unlike a heartbeat's reply, a testimony is not timed. */
-  void onTestified(long answered) {
+  /** Unlike a heartbeat's reply, an ack is not timed. */
+  void onAck(long answered) {
     round = Math.max(round, answered);
     unheardTicks = 0;
   }

@@ -13,8 +13,8 @@ import java.util.Set;
  *
  * <p>Its node may have run on another machine meanwhile, and taken part in an override there. With
  * the one member that an override can do without, it would take the old era up again. So it gives
- * no vote, acknowledgement or testimony until it has heard from every other voter, one of which
- * would know of the override, or else from the catalog.
+ * no vote or acknowledgement until it has heard from every other voter, one of which would know of
+ * the override, or else from the catalog.
  */
 final class RestartCheck {
   private static final int PROBE_TICKS = 2;

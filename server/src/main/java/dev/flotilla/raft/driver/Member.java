@@ -26,11 +26,11 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.wire.raft.Condition;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.raft.Membership;
 import dev.flotilla.wire.raft.Position;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.StateHash;
-import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.util.HashSet;
@@ -63,8 +63,8 @@ public final class Member implements Replica {
 
   boolean isInRound;
 
-  /** The note of {@link TestimonyCalls} that it has this member waiting. */
-  boolean awaitsTestimony;
+  /** The note of {@link LeaderAckCalls} that it has this member waiting. */
+  boolean awaitsAck;
 
   private final NodeContext context;
   private final StateMachine.Factory factory;
@@ -214,13 +214,13 @@ public final class Member implements Replica {
   }
 
   @Override
-  public boolean isConfirmedBy(String node, Testimony testimony) {
+  public boolean isConfirmedBy(String node, LeaderAck ack) {
     Leader leader = leader();
-    return leader != null && leader.confirmation.isConfirmedBy(node, testimony);
+    return leader != null && leader.confirmation.isConfirmedBy(node, ack);
   }
 
   @Override
-  public Optional<Testimony> neededFrom(String node) {
+  public Optional<LeaderAck> neededFrom(String node) {
     Leader leader = leader();
     return leader == null ? Optional.empty() : leader.confirmation.neededFrom(node);
   }
@@ -236,7 +236,7 @@ public final class Member implements Replica {
 
   private void requestRound() {
     if (raft.role() instanceof Leader leader && leader.confirmation.needsRound()) {
-      driver.testimonies.join(this);
+      driver.acks.join(this);
     }
   }
 

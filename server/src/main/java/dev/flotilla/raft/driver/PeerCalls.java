@@ -4,12 +4,12 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.LeaderAckRequest;
+import dev.flotilla.wire.raft.LeaderAcks;
 import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.SnapshotChunk;
 import dev.flotilla.wire.raft.SnapshotReply;
 import dev.flotilla.wire.raft.StateHash;
-import dev.flotilla.wire.raft.Testimonies;
-import dev.flotilla.wire.raft.TestimonyRequest;
 
 /** What the members of a group send each other. */
 public final class PeerCalls {
@@ -40,9 +40,9 @@ public final class PeerCalls {
       new Method<>(515, "raft.verified", Lane.BULK, ScrubPoint.parser(), Empty.parser());
 
   /** It shares its connection with forwarded queries, and so often a packet too. */
-  public static final Method<TestimonyRequest, Testimonies> TESTIFY =
+  public static final Method<LeaderAckRequest, LeaderAcks> LEADER_ACK =
       new Method<>(
-          516, "raft.testify", Lane.REQUEST, TestimonyRequest.parser(), Testimonies.parser());
+          516, "raft.leader.ack", Lane.REQUEST, LeaderAckRequest.parser(), LeaderAcks.parser());
 
   private PeerCalls() {}
 }

@@ -37,7 +37,7 @@ public final class RaftDriver {
   public final Pacing pacing = new Pacing();
 
   final Rounds rounds = new Rounds();
-  final TestimonyCalls testimonies;
+  final LeaderAckCalls acks;
 
   private final NodeContext context;
   private final int applyBytes;
@@ -59,7 +59,7 @@ public final class RaftDriver {
 
   public RaftDriver(NodeContext context, Tuning tuning) {
     this.context = context;
-    this.testimonies = new TestimonyCalls(context);
+    this.acks = new LeaderAckCalls(context);
     this.applyBytes = tuning.applyBytes();
     this.startNanos = context.loop().nanoTime();
   }

@@ -4,8 +4,8 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.raft.Stamp;
-import dev.flotilla.wire.raft.Testimony;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -112,17 +112,17 @@ public interface Replica {
    * Whether this member leads, and what {@code node} has said shows that no other member had led a
    * later term by then. A read whose client asked before then needs no {@link #confirmLeadership}.
    */
-  boolean isConfirmedBy(String node, Testimony testimony);
+  boolean isConfirmedBy(String node, LeaderAck ack);
 
   /**
    * The same for a third node, which asks {@code node} itself and checks that the answer {@link
    * #meets} this. It is empty unless this member leads, and the two are a quorum.
    */
-  default Optional<Testimony> neededFrom(String node) {
+  default Optional<LeaderAck> neededFrom(String node) {
     return Optional.empty();
   }
 
-  static boolean meets(Testimony given, Testimony needed) {
+  static boolean meets(LeaderAck given, LeaderAck needed) {
     return Confirmation.meets(given, needed);
   }
 

@@ -10,7 +10,7 @@ import dev.flotilla.raft.Tally;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.raft.Envelope;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ConfirmationTest {
   private final Rig rig = Rig.ofThree();
 
-  /** The receiver of each request for testimony. */
+  /** The receiver of each request for an ack. */
   private final List<String> asked = new ArrayList<>();
 
   ConfirmationTest() {
@@ -34,7 +34,7 @@ final class ConfirmationTest {
     rig.world
         .network()
         .observe(message -> {
-          if (message.method().number() == PeerCalls.TESTIFY.number() && !message.isAnswer()) {
+          if (message.method().number() == PeerCalls.LEADER_ACK.number() && !message.isAnswer()) {
             asked.add(message.to());
           }
         });
@@ -66,7 +66,7 @@ final class ConfirmationTest {
   }
 
   @Test
-  void testimonyThatOutlivesItsShardIsIgnored() {
+  void anAckThatOutlivesItsShardIsIgnored() {
     rig.found(1_003, "a", "b", "c");
     rig.runSeconds(1);
     asked.clear();
@@ -137,69 +137,69 @@ final class ConfirmationTest {
   }
 
   @Test
-  void aFollowersTestimonyConfirmsItsLeaderAndNobodyElses() {
-    assertThat(isConfirmedBy("b", testimonyOf("b"))).isTrue();
-    assertThat(isConfirmedBy("d", testimonyOf("d"))).isFalse();
-    assertThat(isConfirmedBy("a", testimonyOf("a"))).isFalse();
-    assertThat(rig.tally("c").member.isConfirmedBy("b", testimonyOf("b"))).isFalse();
+  void aFollowersAckConfirmsItsLeaderAndNobodyElses() {
+    assertThat(isConfirmedBy("b", ackOf("b"))).isTrue();
+    assertThat(isConfirmedBy("d", ackOf("d"))).isFalse();
+    assertThat(isConfirmedBy("a", ackOf("a"))).isFalse();
+    assertThat(rig.tally("c").member.isConfirmedBy("b", ackOf("b"))).isFalse();
   }
 
   @Test
-  void aFollowerOfALaterLeaderDoesNotTestifyForTheEarlier() {
+  void aFollowerOfALaterLeaderGivesTheEarlierNoAck() {
     Tally deposed = rig.tally("a");
     rig.machine("a").suspend();
     rig.write(1);
     for (String node : List.of("b", "c")) {
-      assertThat(deposed.member.isConfirmedBy(node, testimonyOf(node))).isFalse();
+      assertThat(deposed.member.isConfirmedBy(node, ackOf(node))).isFalse();
     }
   }
 
   @Test
-  void aTestimonyOfAnEarlierTermDoesNotCount() {
-    Testimony old = testimonyOf("b");
+  void anAckOfAnEarlierTermDoesNotCount() {
+    LeaderAck old = ackOf("b");
     rig.machine("a").pause();
     rig.write(1);
     rig.machine("a").resume();
     rig.runSeconds(20);
 
-    assertThat(isConfirmedBy("b", testimonyOf("b"))).isTrue();
+    assertThat(isConfirmedBy("b", ackOf("b"))).isTrue();
     assertThat(isConfirmedBy("b", old)).isFalse();
   }
 
   @Test
-  void aTestimonyFromADiskThatItsNodeHasLeftDoesNotCount() {
-    Testimony old = testimonyOf("b");
+  void anAckFromADiskThatItsNodeHasLeftDoesNotCount() {
+    LeaderAck old = ackOf("b");
     rig.restartEmpty("b");
     rig.runSeconds(5);
 
-    assertThat(testimonyOf("b").getTerm()).isEqualTo(old.getTerm());
-    assertThat(isConfirmedBy("b", testimonyOf("b"))).isTrue();
+    assertThat(ackOf("b").getTerm()).isEqualTo(old.getTerm());
+    assertThat(isConfirmedBy("b", ackOf("b"))).isTrue();
     assertThat(isConfirmedBy("b", old)).isFalse();
   }
 
   @Test
   void aFollowerThatKnowsALaterLifeOfTheLeaderDoesNotConfirmThisOne() {
     rig.tally("b").member.raft.hardState.lives.note("a", Long.MAX_VALUE);
-    assertThat(isConfirmedBy("b", testimonyOf("b"))).isFalse();
+    assertThat(isConfirmedBy("b", ackOf("b"))).isFalse();
   }
 
   @Test
-  void aFollowerThatDoesNotTrustItsDiskDoesNotTestify() {
+  void aFollowerThatDoesNotTrustItsDiskGivesNoAck() {
     rig.machine("c").crash();
     rig.reboot("b");
     rig.world.runFor(ofMillis(500));
 
     assertThat(rig.replica("b").getRole()).isEqualTo("recovering");
-    assertThat(testimonyOf("b").getTerm()).isZero();
+    assertThat(ackOf("b").getTerm()).isZero();
   }
 
   @Test
-  void aLearnersTestimonyDoesNotCount() {
+  void aLearnersAckDoesNotCount() {
     rig.changeMembers(SHARD, List.of("a", "b", "d"));
-    rig.world.runUntil(() -> testimonyOf("d").getTerm() != 0);
+    rig.world.runUntil(() -> ackOf("d").getTerm() != 0);
 
     assertThat(rig.tally("a").member.members()).doesNotContain("d");
-    assertThat(isConfirmedBy("d", testimonyOf("d"))).isFalse();
+    assertThat(isConfirmedBy("d", ackOf("d"))).isFalse();
   }
 
   @Test
@@ -210,15 +210,15 @@ final class ConfirmationTest {
     timeReads(1);
 
     assertThat(asked).containsExactly("b", "c");
-    assertThat(Stream.of("b", "c", "d", "e")).noneMatch(it -> isConfirmedBy(it, testimonyOf(it)));
+    assertThat(Stream.of("b", "c", "d", "e")).noneMatch(it -> isConfirmedBy(it, ackOf(it)));
   }
 
-  private Testimony testimonyOf(String node) {
-    return rig.driver(node).testify(SHARD, "a");
+  private LeaderAck ackOf(String node) {
+    return rig.driver(node).leaderAck(SHARD, "a");
   }
 
-  private boolean isConfirmedBy(String node, Testimony testimony) {
-    return rig.tally("a").member.isConfirmedBy(node, testimony);
+  private boolean isConfirmedBy(String node, LeaderAck ack) {
+    return rig.tally("a").member.isConfirmedBy(node, ack);
   }
 
   private Duration timeReads(int count) {

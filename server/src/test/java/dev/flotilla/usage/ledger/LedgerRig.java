@@ -22,8 +22,8 @@ import dev.flotilla.usage.Relay;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.raft.Stamp;
-import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Report;
 import dev.flotilla.wire.usage.Total;
@@ -219,7 +219,7 @@ public final class LedgerRig implements Replica, ShardClient.Directory {
   }
 
   @Override
-  public boolean isConfirmedBy(String node, Testimony testimony) {
+  public boolean isConfirmedBy(String node, LeaderAck ack) {
     return false;
   }
 

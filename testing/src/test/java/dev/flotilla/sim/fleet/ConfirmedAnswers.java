@@ -8,10 +8,10 @@ import dev.flotilla.edge.query.Queries;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.LeaderAck;
+import dev.flotilla.wire.raft.LeaderAckRequest;
+import dev.flotilla.wire.raft.LeaderAcks;
 import dev.flotilla.wire.raft.RaftMessage;
-import dev.flotilla.wire.raft.Testimonies;
-import dev.flotilla.wire.raft.Testimony;
-import dev.flotilla.wire.raft.TestimonyRequest;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
 import dev.flotilla.wire.read.Question;
@@ -76,25 +76,25 @@ final class ConfirmedAnswers {
     switch (message.body()) {
       case Envelope envelope ->
           envelope.getMessagesList().forEach(it -> onRaft(message.from(), message.to(), it));
-      case TestimonyRequest request ->
+      case LeaderAckRequest request ->
           shardsByAsker.putAll(message.from(), request.getShardsList());
-      case Testimonies answer -> {
+      case LeaderAcks answer -> {
         // An answer does not name its shards, so it counts for each that it could be about.
         for (int shard : shardsByAsker.get(message.to())) {
-          if (answer.getTestimoniesList().stream()
+          if (answer.getAcksList().stream()
               .anyMatch(it -> isTrue(message.from(), message.to(), shard, it))) {
             onWord(shard);
           }
         }
       }
-      case Query query when query.hasTestimony() -> onVouchedQuery(message, query);
-      case Question question when question.getTestimony().getTerm() != 0 ->
+      case Query query when query.hasLeaderAck() -> onVouchedQuery(message, query);
+      case Question question when question.getLeaderAck().getTerm() != 0 ->
           onWord(question.getRoute().getShard());
       case Summons summons when !message.to().equals(summons.getLeader()) ->
           summonses.put(new Ends(message.from(), message.to()), summons);
-      case Testimony testimony ->
+      case LeaderAck ack ->
           summonses.get(new Ends(message.to(), message.from())).stream()
-              .filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), testimony))
+              .filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), ack))
               .forEach(it -> onWord(it.getShard()));
       case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());
       case Heard _ ->
@@ -128,8 +128,8 @@ final class ConfirmedAnswers {
   private void onVouchedQuery(Message message, Query query) {
     int shard = query.getRoute().getShard();
     ANSWERS_ARE_CONFIRMED.require(
-        isTrue(message.from(), message.to(), shard, query.getTestimony()),
-        "%s testifies falsely for %s in shard %s",
+        isTrue(message.from(), message.to(), shard, query.getLeaderAck()),
+        "%s gives a false ack for %s in shard %s",
         message.from(),
         message.to(),
         shard);
@@ -137,10 +137,10 @@ final class ConfirmedAnswers {
   }
 
   /** Whether the leader has led that term, and the witness has voted in no later one. */
-  boolean isTrue(String witness, String leader, int shard, Testimony testimony) {
-    return leader.equals(leaders.get(new Term(shard, testimony.getTerm())))
+  boolean isTrue(String witness, String leader, int shard, LeaderAck ack) {
+    return leader.equals(leaders.get(new Term(shard, ack.getTerm())))
         && votes.get(new Member(witness, shard)).stream()
-            .filter(vote -> vote.term() > testimony.getTerm())
+            .filter(vote -> vote.term() > ack.getTerm())
             .allMatch(vote -> vote.hasLapsed(world, leaders.get(new Term(shard, vote.term()))));
   }
 

@@ -3,8 +3,8 @@ package dev.flotilla.sim.fleet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sim.Machine;
+import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.raft.RaftMessage;
-import dev.flotilla.wire.raft.Testimony;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
 import org.junit.jupiter.api.AutoClose;
@@ -79,6 +79,6 @@ final class ConfirmedAnswersTest {
 
   private boolean takesTheWord() {
     return judge.isTrue(
-        rig.b.name(), rig.a.name(), SHARD, Testimony.newBuilder().setTerm(2).build());
+        rig.b.name(), rig.a.name(), SHARD, LeaderAck.newBuilder().setTerm(2).build());
   }
 }

@@ -49,29 +49,27 @@ enum PlantedBug {
   READ_TAKES_AN_EARLIER_ROUND(
       "raft/core/Confirmation", "return lastRound + 1;", "return confirmedRound;"),
   READ_JOINS_A_CALL_ALREADY_SENT(
-      "raft/core/Confirmation",
-      "progress.onTestified(round);",
-      "progress.onTestified(lastRound + 1);"),
-  REFUSAL_COUNTS_AS_TESTIMONY(
-      "raft/core/Confirmation", "progress != null && counts(node, testimony)", "progress != null"),
-  SILENCE_COUNTS_AS_TESTIMONY(
+      "raft/core/Confirmation", "progress.onAck(round);", "progress.onAck(lastRound + 1);"),
+  REFUSAL_COUNTS_AS_AN_ACK(
+      "raft/core/Confirmation", "progress != null && counts(node, ack)", "progress != null"),
+  SILENCE_COUNTS_AS_AN_ACK(
       "raft/core/Confirmation",
       "isWanted |= !isConfirmed(round);",
       "confirmedRound = Math.max(confirmedRound, round);"),
-  TESTIMONY_FOR_ANOTHER_LEADER_COUNTS(
+  ACK_FOR_ANOTHER_LEADER_COUNTS(
       "raft/core/Confirmation",
       "&& follower.follows(leader)",
       "",
       "given.getTerm() == needed.getTerm()",
       "given.getTerm() != 0"),
-  ANY_VOTERS_EDGE_CONFIRMS("raft/core/Confirmation", "return counts(node, testimony) &&", "return"),
-  EDGE_REUSES_A_TESTIMONY(
+  ANY_VOTERS_EDGE_CONFIRMS("raft/core/Confirmation", "return counts(node, ack) &&", "return"),
+  EDGE_REUSES_AN_ACK(
       "shard/QueryPort",
-      "return followers.testify(shard, leader);",
-      "return given.merge(shard + leader, followers.testify(shard, leader), (old, now) ->"
+      "return followers.leaderAck(shard, leader);",
+      "return given.merge(shard + leader, followers.leaderAck(shard, leader), (old, now) ->"
           + " now.getTerm() == 0 ? old : now);",
       "private final NodeContext context;",
-      "private final NodeContext context; java.util.Map<String, Testimony> given = new"
+      "private final NodeContext context; java.util.Map<String, LeaderAck> given = new"
           + " java.util.HashMap<>();"),
 
   READ_JOINS_A_CONFIRMATION_THAT_HAS_LEFT(
@@ -104,7 +102,7 @@ enum PlantedBug {
       "completedFuture(summons), (answer, _) -> answer.getNews()"),
   QUESTION_IS_NOT_CONFIRMED(
       "host/read/HotDatabases",
-      "leader.replica().isConfirmedBy(copy, question.getTestimony())",
+      "leader.replica().isConfirmedBy(copy, question.getLeaderAck())",
       "true"),
   OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),
   OUTPOST_KEEPS_SQLITES_CACHE(

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /** The messages between nodes that a read costs, by where it enters. */
 class ReadMessagesTest {
-  private static final Set<String> METHODS = Set.of("shard.query", "raft.testify");
+  private static final Set<String> METHODS = Set.of("shard.query", "raft.leader.ack");
 
   private final OneShard shard = new OneShard();
 
@@ -22,7 +22,7 @@ class ReadMessagesTest {
 
   @Test
   void atTheLeaderItIsOneCall() {
-    assertThat(messagesOfReadAt(shard.a)).containsExactly("raft.testify", "raft.testify");
+    assertThat(messagesOfReadAt(shard.a)).containsExactly("raft.leader.ack", "raft.leader.ack");
   }
 
   @Test
@@ -33,7 +33,7 @@ class ReadMessagesTest {
   @Test
   void elsewhereItIsBoth() {
     assertThat(messagesOfReadAt(shard.client))
-        .containsExactly("shard.query", "raft.testify", "raft.testify", "shard.query");
+        .containsExactly("shard.query", "raft.leader.ack", "raft.leader.ack", "shard.query");
   }
 
   private List<String> messagesOfReadAt(Machine edge) {

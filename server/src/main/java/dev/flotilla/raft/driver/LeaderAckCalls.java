@@ -11,7 +11,7 @@ import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
-import dev.flotilla.wire.raft.Testimony;
+import dev.flotilla.wire.raft.LeaderAck;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ import java.util.List;
  * message costs far more than what it carries, so a leader asks no more followers than it needs,
  * and turns to others only when one is late. The figures are in journal/confirming-reads.md.
  */
-final class TestimonyCalls {
+final class LeaderAckCalls {
   /** A peer is late once it has had this long, and twice its round trip. */
   private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -31,10 +31,10 @@ final class TestimonyCalls {
 
   private static final List<Method<?, ?>> WAYS =
       List.of(
-          PeerCalls.TESTIFY,
-          PeerCalls.TESTIFY.on(Lane.BACK),
-          PeerCalls.TESTIFY.on(Lane.REPLICATION),
-          PeerCalls.TESTIFY.on(Lane.RECEIPT));
+          PeerCalls.LEADER_ACK,
+          PeerCalls.LEADER_ACK.on(Lane.BACK),
+          PeerCalls.LEADER_ACK.on(Lane.REPLICATION),
+          PeerCalls.LEADER_ACK.on(Lane.RECEIPT));
 
   private record Round(Member member, Confirmation confirmation, long number) {
     /** An answer can outlive its leader, and even the members of its shard. */
@@ -45,20 +45,20 @@ final class TestimonyCalls {
 
   private final Loop loop;
   private final Network network;
-  private final TestimonyCodec codec = new TestimonyCodec();
+  private final LeaderAckCodec codec = new LeaderAckCodec();
   private final Runnable send = this::send;
   private final List<Member> waiting = new ArrayList<>();
   private final List<Question> unsent = new ArrayList<>();
 
-  TestimonyCalls(NodeContext context) {
+  LeaderAckCalls(NodeContext context) {
     this.loop = context.loop();
     this.network = context.network();
   }
 
   /** The member leads, and needs a round. Those that join in one turn share their calls. */
   void join(Member member) {
-    if (!member.awaitsTestimony) {
-      member.awaitsTestimony = true;
+    if (!member.awaitsAck) {
+      member.awaitsAck = true;
       waiting.add(member);
       if (waiting.size() == 1) {
         loop.execute(send);
@@ -68,12 +68,12 @@ final class TestimonyCalls {
 
   private void send() {
     for (Member member : waiting) {
-      member.awaitsTestimony = false;
+      member.awaitsAck = false;
       if (member.raft.role() instanceof Leader leader && leader.confirmation.needsRound()) {
         Round round = new Round(member, leader.confirmation, leader.confirmation.startRound());
         if (!trySharePacket(round)) {
           for (Progress witness : leader.confirmation.witnesses()) {
-            questionFor(witness, PeerCalls.TESTIFY).rounds.add(round);
+            questionFor(witness, PeerCalls.LEADER_ACK).rounds.add(round);
           }
         }
       }
@@ -142,21 +142,21 @@ final class TestimonyCalls {
     @Override
     public void writeRequest(Buffer out) {
       for (Round round : rounds) {
-        TestimonyCodec.writeQuestion(out, round.member.shard());
+        LeaderAckCodec.writeQuestion(out, round.member.shard());
       }
     }
 
     @Override
     public void onAnswer(Buffer bytes) throws IOException {
-      List<Testimony> answer = codec.readAnswer(bytes);
+      List<LeaderAck> answer = codec.readAnswer(bytes);
       if (answer.size() != rounds.size()) {
-        throw new IOException("it did not testify for each shard");
+        throw new IOException("it gave no ack for each shard");
       }
       lateness.cancel();
       for (int i = 0; i < rounds.size(); i++) {
         Round round = rounds.get(i);
         if (round.isCurrent()) {
-          round.confirmation.onTestimony(peer, round.number, answer.get(i));
+          round.confirmation.onAck(peer, round.number, answer.get(i));
         }
         round.member.advanceReads();
       }
