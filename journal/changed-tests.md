@@ -471,3 +471,14 @@ Two testers who wrote none of the changes read them. They ran their own scripts 
 | `replica-guards.test.ts`, seven scripts of known bugs, `PushTest` | `push-merge.test.ts` and `stored-replicas.test.ts` replace them. Stricter by default, and **weaker by decision** with `accept_pushes`. Two deleted cases hid a push that deletes the wrong row. The reader found that too, and they are back. |
 | `KeysInTransactionsTest`, `DeleteAllowanceTest` | They run at level 6. As strict there, but the first no longer runs at level 5. |
 | `DoubtfulWordsTest`, `IndexUpgradeTest` | Stricter: a stale search is now refused. |
+
+A third tester, who wrote none of them, read these changes.
+
+| Test or rig | Change and verdict |
+|---|---|
+| `RandomFaultsTest` | Stricter. Seed 34 is back in both healing tests, and must pass. No seed, fault or check was taken out. |
+| `raft.Rig` | Its catalog now also gives the members with which a move ended. It does so as soon as a leader has committed them, and it always answers. So these runs do not cover a late or absent catalog. |
+| `HostRig` | As strict. It gained a catalog that knows no placements, and lost a hook whose product code is gone. `restoreSource` still waits until the database's object has stopped. |
+| `stored-data.test.ts` | The same. Two helpers moved unchanged, and it opens one more archive. |
+| `backup-recovery.test.ts` and `backup.test.ts` in c2f1ced3 | The same. Only the order in which clusters are stopped after the last assertion has changed. |
+| `api-tokens.ts` | As strict. The scope `read` is now honoured, so an unknown scope takes its place. |
