@@ -195,3 +195,4 @@ Each file gives the state of things when it was written, under the names that th
 - [The scale of earlier releases](scale-of-earlier-releases.md)
 - [When a follower may give up its state](whole-quorum.md)
 - [What became of the doubts about the promises](promises.md)
+- [Proxies, poolers and other clients](proxies-and-poolers.md)

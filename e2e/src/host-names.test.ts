@@ -71,6 +71,14 @@ describe("with a domain", () => {
     await assert.rejects(nameAt(mine.Url.replace("mine", "absent"), groupToken), /NOT_FOUND/);
   });
 
+  it("a name that makes no host name gets a URL with a path", async () => {
+    for (const name of ["-draft", "x".repeat(60)]) {
+      const { Url } = await create(name);
+      assert.equal(new URL(Url).pathname, `/db/${account.slug}/${name}/`);
+      assert.equal(await nameAt(Url, groupToken), name);
+    }
+  });
+
   it("the path still works", async () => {
     await create("by-path");
     const url = `${cluster.edge(0)}/db/${account.slug}/by-path/`;

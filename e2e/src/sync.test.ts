@@ -370,6 +370,19 @@ describe("sync", () => {
     }
   });
 
+  it("begins for a libSQL replica that was first opened under block_reads", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const path = await newReplicaPath();
+    await configure(database, { block_reads: true });
+    await assert.rejects(async () => (await openLibsql(database, path)).sync(), /403/);
+    await configure(database, { block_reads: false });
+
+    const replica = await openLibsql(database, path);
+    await replica.sync();
+    assert.deepEqual(await replica.column(BODIES), ["a"]);
+    replica.close();
+  });
+
   it("is refused to a token for tables, under block_reads, and for pushed pages", async () => {
     const database = await cluster.newDatabase(SETUP);
     const { token } = database;

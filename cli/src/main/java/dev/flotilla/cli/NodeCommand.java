@@ -9,6 +9,7 @@ import dev.flotilla.node.cpu.BulkThreads;
 import dev.flotilla.node.cpu.HeapPrimer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -58,6 +59,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
+    forgetAddressesSoon();
     Crashes.watch();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY, markDir.toAbsolutePath());
@@ -69,6 +71,15 @@ final class NodeCommand implements Callable<Integer> {
     }
     Thread.currentThread().join();
     return 0;
+  }
+
+  /**
+   * A node that is replaced returns under its name, at another address. The JVM would keep the old
+   * one for 30 s, and a failure for 10 s. It reads these settings at its first look-up.
+   */
+  private static void forgetAddressesSoon() {
+    Security.setProperty("networkaddress.cache.ttl", "1");
+    Security.setProperty("networkaddress.cache.negative.ttl", "1");
   }
 
   private void startLog() throws JoranException {

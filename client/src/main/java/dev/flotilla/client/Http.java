@@ -1,6 +1,7 @@
 package dev.flotilla.client;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -72,6 +73,9 @@ public final class Http implements AutoCloseable {
   }
 
   CompletableFuture<Reply<byte[]>> send(URI server, FullHttpRequest request, Duration timeout) {
+    if (server.getHost() == null) {
+      return completedFuture(Reply.notSent("the host of " + server + " is not a valid name"));
+    }
     request.headers().set(HttpHeaderNames.HOST, server.getRawAuthority());
     SslContext tls = server.getScheme().equals("https") ? Trust.CONTEXT.get() : null;
     ServerConnections.Exchange exchange = new ServerConnections.Exchange(request);

@@ -18,6 +18,7 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpStatusClass;
 import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
@@ -192,7 +193,10 @@ final class ServerConnections {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-      fault = "failed (" + cause.getMessage() + ")";
+      fault =
+          Throwables.getRootCause(cause) instanceof NotSslRecordException
+              ? "failed, as that port does not speak TLS; try http://"
+              : "failed (" + cause.getMessage() + ")";
       context.close();
     }
 

@@ -21,7 +21,17 @@ public record EdgeSettings(
     List<String> tokenSecrets,
     String nodeSecret,
     String publicUrl,
-    String domain) {
+    String domain,
+    TrustedProxies trustedProxies) {
+  public EdgeSettings(
+      String adminToken,
+      List<String> tokenSecrets,
+      String nodeSecret,
+      String publicUrl,
+      String domain) {
+    this(adminToken, tokenSecrets, nodeSecret, publicUrl, domain, TrustedProxies.NONE);
+  }
+
   public EdgeSettings {
     tokenSecrets = List.copyOf(tokenSecrets);
     publicUrl = CharMatcher.is('/').trimTrailingFrom(publicUrl);

@@ -23,34 +23,45 @@ import java.util.regex.Pattern;
  * Answers a pipeline in a transaction that no host will go on with. Its statements fail, but for a
  * {@code ROLLBACK} by itself, which ends the transaction, and a {@code close}. A refusal outside a
  * transaction is answered as if that had just ended.
+ *
+ * <p>A {@code COMMIT} by itself fails and ends the transaction, since Go's {@code database/sql}
+ * sends nothing after it. Other clients do send a {@code ROLLBACK}, whose error would hide the
+ * first, so that still succeeds.
  */
 public final class LostTransaction {
-  private static final int MAX_ROLLBACK_BYTES = 1_024;
-  private static final Pattern ROLLBACK =
-      Pattern.compile(
-          "_*+ROLLBACK(?:_++TRANSACTION)?(?:_|;)*+".replace("_", "(?:\\s|--[^\\n]*+|/\\*.*?\\*/)"),
-          Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+  private static final int MAX_END_BYTES = 1_024;
+  private static final Pattern ROLLBACK = alone("ROLLBACK");
+  private static final Pattern COMMIT = alone("(?:COMMIT|END)");
 
   private SqlError error;
+  private String baton;
   private boolean ended;
   private boolean closed;
 
-  private LostTransaction(SqlError error) {
+  private LostTransaction(SqlError error, String baton) {
     this.error = error;
+    this.baton = baton;
+    this.ended = BatonMarks.in(baton).isInAutocommit();
+  }
+
+  private static Pattern alone(String verb) {
+    return Pattern.compile(
+        ("_*+" + verb + "(?:_++TRANSACTION)?(?:_|;)*+")
+            .replace("_", "(?:\\s|--[^\\n]*+|/\\*.*?\\*/)"),
+        Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
   }
 
   /**
    * An encoded {@link Answer}, which has {@code baton} unless the client has ended its transaction.
    */
   public static Buffer answer(Buffer requests, SqlError error, String baton) {
-    LostTransaction lost = new LostTransaction(error);
-    lost.ended = BatonMarks.in(baton).isInAutocommit();
+    LostTransaction lost = new LostTransaction(error, baton);
     Buffer answer = new Buffer();
     WireReader all = new WireReader().open(requests);
     for (WireReader one = new WireReader(); all.next(PipelineRequest.REQUESTS_FIELD_NUMBER); ) {
       WireWriter.message(answer, Answer.RESULTS_FIELD_NUMBER, lost.respond(one.enter(all)));
     }
-    String next = lost.ended ? BatonMarks.afterRollback(baton) : baton;
+    String next = lost.ended ? BatonMarks.afterRollback(baton) : lost.baton;
     if (!lost.closed && !next.isEmpty()) {
       WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, next);
     }
@@ -59,7 +70,7 @@ public final class LostTransaction {
 
   /** Whether its first statement is a {@code ROLLBACK} by itself. */
   public static boolean beginsWithRollback(Buffer requests) {
-    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance());
+    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance(), "");
     WireReader all = new WireReader().open(requests);
     if (all.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
       var _ = lost.respond(new WireReader().enter(all));
@@ -71,7 +82,10 @@ public final class LostTransaction {
     StreamResult.Builder result = StreamResult.newBuilder();
     switch (request.next() ? request.field() : 0) {
       case StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER ->
-          result.getOkBuilder().getGetAutocommitBuilder().setIsAutocommit(ended);
+          result
+              .getOkBuilder()
+              .getGetAutocommitBuilder()
+              .setIsAutocommit(ended || BatonMarks.isAfterFailedCommit(baton));
       case StreamRequest.CLOSE_FIELD_NUMBER -> {
         ended = true;
         closed = true;
@@ -95,7 +109,7 @@ public final class LostTransaction {
         }
       }
       case StreamRequest.DESCRIBE_FIELD_NUMBER -> {
-        if (isRollback(request, SqlText.SQL_FIELD_NUMBER)) {
+        if (ROLLBACK.matcher(shortText(request, SqlText.SQL_FIELD_NUMBER)).matches()) {
           result.getOkBuilder().getDescribeBuilder().getResultBuilder();
         }
       }
@@ -123,15 +137,19 @@ public final class LostTransaction {
   }
 
   private boolean rollsBack(WireReader at, int textField) {
-    boolean rollsBack = isRollback(at, textField);
+    String sql = shortText(at, textField);
+    if (COMMIT.matcher(sql).matches()) {
+      baton = BatonMarks.afterFailedCommit(baton);
+    }
+    boolean rollsBack = ROLLBACK.matcher(sql).matches();
     ended |= rollsBack;
     return rollsBack;
   }
 
-  private static boolean isRollback(WireReader at, int textField) {
-    return at.enter(at).next(textField)
-        && at.until() - at.from() <= MAX_ROLLBACK_BYTES
-        && ROLLBACK.matcher(at.string()).matches();
+  private static String shortText(WireReader at, int textField) {
+    return at.enter(at).next(textField) && at.until() - at.from() <= MAX_END_BYTES
+        ? at.string()
+        : "";
   }
 
   /** Only the first has the whole message, so that the answer is about as small as the request. */

@@ -7,12 +7,14 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.net.InternetDomainName;
 import dev.flotilla.auth.AdminToken;
 import dev.flotilla.backup.archive.BackupSettings;
 import dev.flotilla.backup.restore.Ancestor;
 import dev.flotilla.backup.restore.UndoneMove;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.JdbcCatalogStore;
+import dev.flotilla.edge.TrustedProxies;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -53,6 +55,7 @@ public record FleetFile(
     @Nullable Long objectMemoryBytes,
     @Nullable String sqliteLibrary,
     @Nullable String domain,
+    @Nullable List<String> trustedProxies,
     @Nullable Boolean nodeTls,
     @Nullable Boolean edgeTls,
     @Nullable Https https,
@@ -117,6 +120,9 @@ public record FleetFile(
     checkArgument(shardBytes >= 1 << 20, "shard_bytes must be at least 1 MiB");
     checkArgument(
         objectMemoryBytes == null || objectMemoryBytes > 0, "object_memory_bytes must be above 0");
+    if (trustedProxies != null) {
+      var _ = new TrustedProxies(trustedProxies);
+    }
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);
     }
@@ -147,8 +153,11 @@ public record FleetFile(
    */
   public static FleetFile fromTopology(Path file, @Nullable FleetFile earlier) throws IOException {
     try {
-      return ConfigJson.merge(
-          FleetFile.class, identityOf(earlier), ConfigJson.read(file, ObjectNode.class));
+      FleetFile fleet =
+          ConfigJson.merge(
+              FleetFile.class, identityOf(earlier), ConfigJson.read(file, ObjectNode.class));
+      fleet.checkNewNames(earlier);
+      return fleet;
     } catch (IllegalArgumentException e) {
       throw new IOException(file + ": " + e.getMessage(), e);
     }
@@ -260,6 +269,31 @@ public record FleetFile(
     return edge.publicUrl() != null
         ? URI.create(edge.publicUrl())
         : edge.httpUrl(servesHttps(edge) ? "https" : "http");
+  }
+
+  /**
+   * Refuses the names that no client could use. One that the {@code earlier} file has is let stand,
+   * since its fleet may be running.
+   */
+  private void checkNewNames(@Nullable FleetFile earlier) {
+    checkArgument(
+        domain == null
+            || domain.isEmpty()
+            || InternetDomainName.isValid(domain)
+            || (earlier != null && domain.equals(earlier.domain)),
+        "domain must be a name such as db.example.com, with no star, scheme or port, and not"
+            + " \"%s\"",
+        domain);
+    for (NodeEntry node : nodes) {
+      checkArgument(
+          !node.has(Role.EDGE)
+              || edgeUrl(node).getHost() != null
+              || (earlier != null && earlier.nodes.contains(node)),
+          "the host of %s, \"%s\", cannot stand in a URL; use only letters, digits, dashes and"
+              + " dots, or give the node a public_url",
+          node.name(),
+          node.host());
+    }
   }
 
   public NodeEntry node(String name) {

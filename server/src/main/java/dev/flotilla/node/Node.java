@@ -13,6 +13,7 @@ import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.edge.TrustedProxies;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -313,7 +314,8 @@ public final class Node {
             fleet.secrets().tokens(),
             fleet.secrets().node(),
             publicUrl(),
-            requireNonNullElse(fleet.domain(), "")));
+            requireNonNullElse(fleet.domain(), ""),
+            new TrustedProxies(requireNonNullElse(fleet.trustedProxies(), List.of()))));
   }
 
   /** Empty has the edge take it from each request, which cannot show that it came under TLS. */

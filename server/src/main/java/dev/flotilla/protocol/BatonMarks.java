@@ -51,6 +51,9 @@ public record BatonMarks(
    */
   public static final String UNUSED = "unused";
 
+  /** It has the form of {@link #lostTo}, so that an edge of 0.5.0 takes it for a lost one. */
+  private static final String FAILED_COMMIT_START = Tracking.LOST.text + "0".repeat(16) + ".";
+
   private static final int NAME_BYTES = 18;
   private static final Pattern LOST_START =
       Pattern.compile("^" + Pattern.quote(Tracking.LOST.text) + "([0-9a-f]{16}\\.)?");
@@ -110,6 +113,20 @@ public record BatonMarks(
   /** The same, with the 64-bit hash of the request that may have committed it. */
   public static String lostTo(HashCode request, String lastBaton) {
     return lost(request + "." + lastBaton);
+  }
+
+  /**
+   * What follows a lost transaction's baton once its {@code COMMIT} has been refused. That ends it,
+   * unless the baton names a request whose repeat may yet find it committed.
+   */
+  public static String afterFailedCommit(String baton) {
+    String last = original(baton);
+    return baton.equals(lost(last)) ? FAILED_COMMIT_START + last : baton;
+  }
+
+  /** Its transaction has ended, and it goes on as {@link #afterRollback}, with or without one. */
+  public static boolean isAfterFailedCommit(String baton) {
+    return baton.startsWith(FAILED_COMMIT_START);
   }
 
   /** The baton that the host last gave, whether or not its transaction has been lost since. */

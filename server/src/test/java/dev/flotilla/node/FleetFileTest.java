@@ -154,6 +154,26 @@ class FleetFileTest {
         .withMessageNotContaining(SECRET.substring(1));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "limits"    | "domain": "*.db.example.com", "limits"  | no star
+          "limits"    | "domain": "https://db.example", "limits" | no star
+          "http_port" | "host": "shop_db_1", "http_port"        | public_url
+          """)
+  void refusesANameThatNoClientCouldUseUnlessTheFleetHasIt(String at, String edit, String advice)
+      throws IOException {
+    FleetFile running = read(FLEET.replace(at, edit));
+    Path topology = folder.resolve(FleetFile.NAME);
+
+    assertThatIOException()
+        .isThrownBy(() -> FleetFile.fromTopology(topology, null))
+        .withMessageContaining(advice);
+    assertThat(FleetFile.fromTopology(topology, running)).isEqualTo(running);
+  }
+
   @Test
   void refusesFileThatOthersCanRead() throws IOException {
     read(FLEET);

@@ -118,6 +118,19 @@ class RequestsTest extends SessionFixture {
     assertThat(client.error("SELECT ?", 1, 2)).startsWith("ARGS_INVALID");
   }
 
+  @Test
+  void aParameterWithNoArgumentTakesOneOfAnotherPrefix() {
+    Client client = connect();
+    Stmt.Builder stmt =
+        stmt("SELECT @a, $a, :a, $b", 1)
+            .addNamedArgs(named(":a", 20))
+            .addNamedArgs(named(":b", 30));
+
+    assertThat(text(client.send(execute(stmt)).getOk().getExecute().getResult()))
+        .isEqualTo("1|20|20|30");
+    assertThat(client.error(execute(stmt.addNamedArgs(named("@b", 0))))).startsWith("ARGS_INVALID");
+  }
+
   private static NamedArg named(String name, int value) {
     return NamedArg.newBuilder().setName(name).setValue(value(value)).build();
   }

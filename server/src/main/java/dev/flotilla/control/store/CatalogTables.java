@@ -83,17 +83,14 @@ final class CatalogTables {
   }
 
   void create() throws SQLException {
-    for (String setting : dialect.setUp()) {
-      update(setting, List.of());
-    }
     update(CREATE_FLEET, List.of());
     update(CREATE_HEAD, List.of());
     update(CREATE_FEED.formatted(dialect.keyType()), List.of());
   }
 
   Head head() throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(HEAD);
-        ResultSet row = statement.executeQuery()) {
+    try (PreparedStatement statement = prepare(HEAD);
+        ResultSet row = execute(statement, List.of()).getResultSet()) {
       row.next();
       String owner = row.getString("fleet");
       if (owner != null && !owner.equals(fleet)) {
@@ -154,9 +151,9 @@ final class CatalogTables {
   }
 
   List<Entry> read(long after) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(READ)) {
-      bind(statement, List.of(after, CatalogStore.MAX_ROWS, CatalogStore.MAX_BYTES));
-      try (ResultSet rows = statement.executeQuery()) {
+    try (PreparedStatement statement = prepare(READ)) {
+      execute(statement, List.of(after, CatalogStore.MAX_ROWS, CatalogStore.MAX_BYTES));
+      try (ResultSet rows = statement.getResultSet()) {
         List<Entry> entries = new ArrayList<>();
         while (rows.next()) {
           entries.add(entry(rows));
@@ -205,16 +202,26 @@ final class CatalogTables {
   }
 
   private int update(String sql, List<?> values) throws SQLException {
-    try (PreparedStatement statement = connection.prepareStatement(sql)) {
-      bind(statement, values);
-      return statement.executeUpdate();
+    try (PreparedStatement statement = prepare(sql)) {
+      return execute(statement, values).getUpdateCount();
     }
   }
 
-  private static void bind(PreparedStatement statement, List<?> values) throws SQLException {
+  private PreparedStatement prepare(String sql) throws SQLException {
+    return connection.prepareStatement(dialect.preamble() + sql);
+  }
+
+  /** Leaves the statement at its own result, past the preamble's. */
+  private PreparedStatement execute(PreparedStatement statement, List<?> values)
+      throws SQLException {
     for (int i = 0; i < values.size(); i++) {
       statement.setObject(i + 1, values.get(i));
     }
+    statement.execute();
+    if (!dialect.preamble().isEmpty()) {
+      statement.getMoreResults();
+    }
+    return statement;
   }
 
   private static Entry entry(ResultSet row) throws SQLException {

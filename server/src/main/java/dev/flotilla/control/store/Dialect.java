@@ -1,8 +1,6 @@
 package dev.flotilla.control.store;
 
-import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -15,30 +13,31 @@ enum Dialect {
           "connectTimeout", "2",
           "socketTimeout", "10",
           // Given several hosts, the driver would stay with a standby that can write nothing.
-          "targetServerType", "primary"),
-      // Not as the driver's options, which the URL's own would replace. A sequencer that is paused
-      // in a transaction must not lock its successor out, and a statement that the driver has given
-      // up on must not go on waiting for a lock, with a connection of the server's. A server that
-      // confirms commits
-      // before they are on its disk would lose a restored catalog, of which there is no other copy.
-      List.of(
-          "SET idle_in_transaction_session_timeout = 2000",
-          "SET statement_timeout = 9000",
-          "DO $$ BEGIN IF current_setting('synchronous_commit') = 'off' THEN SET synchronous_commit"
-              + " = on; END IF; END $$")),
+          "targetServerType", "primary",
+          // Behind a pooler, a named statement would stay with a session that others then get.
+          "prepareThreshold", "0"),
+      // A sequencer that is paused in a transaction must not lock its successor out, and a
+      // statement
+      // that the driver has given up on must not go on waiting for a lock, with a connection of the
+      // server's. A server that confirms commits before they are on its disk would lose a restored
+      // catalog, of which there is no other copy.
+      """
+      SELECT set_config('idle_in_transaction_session_timeout', '2000', true),
+        set_config('statement_timeout', '9000', true),
+        CASE current_setting('synchronous_commit')
+          WHEN 'off' THEN set_config('synchronous_commit', 'on', true) END;
+      """),
 
   /** The write-ahead log and the busy timeout let two control processes share the file. */
   SQLITE(
-      "INTEGER",
-      Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"),
-      List.of());
+      "INTEGER", Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"), "");
 
   private final String keyType;
   private final ImmutableMap<String, String> settings;
-  private final ImmutableList<String> setUp;
+  private final String preamble;
 
-  Dialect(String keyType, Map<String, String> settings, List<String> setUp) {
-    this.setUp = ImmutableList.copyOf(setUp);
+  Dialect(String keyType, Map<String, String> settings, String preamble) {
+    this.preamble = preamble;
     this.keyType = keyType;
     this.settings = ImmutableMap.copyOf(settings);
   }
@@ -60,9 +59,12 @@ enum Dialect {
     return keyType;
   }
 
-  /** The statements with which each connection starts. */
-  List<String> setUp() {
-    return setUp;
+  /**
+   * Empty, or one query to send ahead of each statement, in its transaction and its round trip.
+   * Settings of the session would not do, since a pooler lends a session for one transaction only.
+   */
+  String preamble() {
+    return preamble;
   }
 
   Properties settings() {

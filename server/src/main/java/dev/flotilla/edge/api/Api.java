@@ -65,6 +65,9 @@ public final class Api {
     return new Service() {
       @Override
       public Handler accept(RequestHead request) {
+        if (request.method().equals("OPTIONS")) {
+          return routes.acceptOptions(request, clientLoop);
+        }
         Headers.refuseEncryption(request);
         return hrana.accept(request).orElseGet(() -> routes.accept(request, clientLoop));
       }

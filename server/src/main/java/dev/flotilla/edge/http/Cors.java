@@ -13,8 +13,9 @@ final class Cors {
 
   private Cors() {}
 
-  static boolean isPreflight(RequestHead request) {
-    return request.method().equals("OPTIONS");
+  /** A load balancer's check may be an {@code OPTIONS} too, but has no origin. */
+  static boolean isPreflight(Head request) {
+    return request.hasOrigin() && request.method().equals("OPTIONS");
   }
 
   static Response preflight() {

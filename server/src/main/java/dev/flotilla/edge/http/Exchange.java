@@ -11,9 +11,12 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpUtil;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -183,7 +186,7 @@ final class Exchange {
     if (head.isCompressed()) {
       throw Code.BAD_REQUEST.because("a compressed body (Content-Encoding) is not supported");
     }
-    return Cors.isPreflight(request)
+    return Cors.isPreflight(head)
         ? Service.Handler.of(Cors.preflight())
         : server.service().accept(request);
   }
@@ -289,6 +292,10 @@ final class Exchange {
       return;
     }
     Cors.allow(head, response);
+    if (request.method().equals("GET")) { // Caches need it, and keep no other answers.
+      Instant now = Instant.ofEpochMilli(server.loop().wallMillis());
+      response.with(HttpHeaderNames.DATE, DateFormatter.format(Date.from(now)));
+    }
     if (response.rest() == null && response.status() != NO_CONTENT) {
       HttpUtil.setContentLength(response.head(), response.lengthBytes());
     } else if (response.rest() != null && !HttpUtil.isContentLengthSet(response.head())) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The head of a request. Whatever is absent reads as empty. */
@@ -32,6 +33,11 @@ public final class RequestHead {
   private static final CharMatcher NAME =
       CharMatcher.inRange('a', 'z').or(CharMatcher.anyOf("0123456789.-")).precomputed();
   private static final Pattern SIZE = Pattern.compile("\\d{1,20}[A-Za-z]{1,3}");
+
+  /** A target may be a whole URL, whose host then replaces the header's (RFC 9112, 3.2.2). */
+  private static final Pattern ORIGIN = Pattern.compile("(?i)https?://([^/?#@]++)(?!@)");
+
+  private static final Splitter ITEMS = Splitter.on(',').trimResults().omitEmptyStrings();
   private static final int MAX_NAME_LENGTH = 64;
   private static final int MAX_SHOWN_SEGMENTS = 10;
   private static final int PART_BYTES = 128;
@@ -47,8 +53,14 @@ public final class RequestHead {
     this.connection = connection;
     this.channel = connection.channel();
     this.head = head;
-    this.uri = new QueryStringDecoder(head.target());
     head.forEachField(headers::add);
+    String target = head.target();
+    Matcher origin = ORIGIN.matcher(target);
+    if (origin.lookingAt()) {
+      headers.set(HttpHeaderNames.HOST, origin.group(1));
+      target = target.substring(origin.end());
+    }
+    this.uri = new QueryStringDecoder(target);
     this.path = SEGMENTS.splitToList(uri.rawPath());
   }
 
@@ -81,6 +93,13 @@ public final class RequestHead {
   FullHttpRequest toHandshake() {
     FullHttpRequest handshake = new DefaultFullHttpRequest(version(), HttpMethod.GET, "/");
     handshake.headers().set(headers);
+    // Netty reads only the first line of each.
+    for (CharSequence name :
+        List.of(HttpHeaderNames.CONNECTION, HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL)) {
+      if (headers.contains(name)) {
+        handshake.headers().set(name, String.join(", ", list(name)));
+      }
+    }
     return handshake;
   }
 
@@ -143,6 +162,11 @@ public final class RequestHead {
 
   public String header(CharSequence name) {
     return headers.get(name, "");
+  }
+
+  /** The items of a header that is a list, on however many lines it came. */
+  public List<String> list(CharSequence name) {
+    return headers.getAll(name).stream().flatMap(ITEMS::splitToStream).toList();
   }
 
   public String bearerToken() {

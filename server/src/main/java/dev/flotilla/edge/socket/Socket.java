@@ -55,6 +55,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
    */
   private static final Duration PATIENCE = Duration.ofMinutes(1);
 
+  /** Proxies close a connection that is silent for longer, some after as little as 20 s. */
+  private static final Duration PING_PERIOD = Duration.ofSeconds(15);
+
   /** How long a closing socket waits for the client to take the last frames. */
   private static final Duration LINGER = Duration.ofSeconds(5);
 
@@ -112,7 +115,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
             channel::flush);
     this.activeNanos = context.loop().nanoTime();
     this.openedNanos = activeNanos;
-    this.watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
+    this.watchdog = context.loop().schedule(PING_PERIOD, () -> keepAlive(PING_PERIOD));
   }
 
   void start() {
@@ -402,13 +405,19 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     conversation.end();
   }
 
-  private void checkProgress() {
-    if (!progressed || !conversation.isGreeted()) {
-      channel.close();
-      return;
+  private void keepAlive(Duration sinceCheck) {
+    boolean isCheckDue = sinceCheck.compareTo(PATIENCE) >= 0;
+    if (isCheckDue) {
+      if (!progressed || !conversation.isGreeted()) {
+        channel.close();
+        return;
+      }
+      progressed = false;
     }
-    progressed = false;
-    write(new PingWebSocketFrame());
-    watchdog = context.loop().schedule(PATIENCE, this::checkProgress);
+    if (conversation.isGreeted() && (isCheckDue || (unwrittenBytes == 0 && mayPing()))) {
+      write(new PingWebSocketFrame());
+    }
+    Duration next = isCheckDue ? PING_PERIOD : sinceCheck.plus(PING_PERIOD);
+    watchdog = context.loop().schedule(PING_PERIOD, () -> keepAlive(next));
   }
 }

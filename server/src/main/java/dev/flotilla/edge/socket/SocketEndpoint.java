@@ -1,7 +1,6 @@
 package dev.flotilla.edge.socket;
 
 import com.google.common.base.Ascii;
-import com.google.common.base.Splitter;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.RequestHead;
@@ -23,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 public final class SocketEndpoint {
   private static final String PROTOBUF = "hrana3-protobuf";
   private static final String VERSION = "13";
-  private static final Splitter LIST = Splitter.on(',').trimResults();
 
   /**
    * Best first. Each version is a superset of those before it, so one server speaks them all. JSON
@@ -41,20 +39,28 @@ public final class SocketEndpoint {
     this.budget = clientLoop.budget();
   }
 
+  /** Also one that a proxy has spoilt, so that its refusal can say how. */
   public static boolean isHandshake(RequestHead request) {
     return request.method().equals("GET")
-        && Ascii.equalsIgnoreCase(request.header(HttpHeaderNames.UPGRADE), "websocket");
+        && (names(request, HttpHeaderNames.UPGRADE, "websocket")
+            || !request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY).isEmpty());
+  }
+
+  private static boolean names(RequestHead request, CharSequence header, String item) {
+    return request.list(header).stream().anyMatch(it -> Ascii.equalsIgnoreCase(it, item));
   }
 
   public Response accept(RequestHead request, Address address) {
     if (request.header(HttpHeaderNames.SEC_WEBSOCKET_KEY).isEmpty()
-        || !LIST.splitToList(Ascii.toLowerCase(request.header(HttpHeaderNames.CONNECTION)))
-            .contains("upgrade")
+        || !names(request, HttpHeaderNames.UPGRADE, "websocket")
+        || !names(request, HttpHeaderNames.CONNECTION, "upgrade")
         || !request.header(HttpHeaderNames.SEC_WEBSOCKET_VERSION).equals(VERSION)) {
       throw Code.BAD_REQUEST.because(
-          "a WebSocket handshake needs Connection: Upgrade, a key, and version " + VERSION);
+          "a WebSocket handshake needs Upgrade: websocket, Connection: Upgrade, a key, and version "
+              + VERSION
+              + "; a proxy drops the first two unless it is told to pass them on");
     }
-    String subprotocol = choose(request.header(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
+    String subprotocol = choose(request.list(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
     Encoding encoding = PROTOBUF.equals(subprotocol) ? new ProtobufEncoding() : new JsonEncoding();
     int maxBytes = context.limits().requestBytes();
     return Response.upgrade((channel, head) -> {
@@ -75,11 +81,10 @@ public final class SocketEndpoint {
   }
 
   /** Null for a client that offers none, which speaks version 1. */
-  private static @Nullable String choose(String header) {
-    if (header.isEmpty()) {
+  private static @Nullable String choose(List<String> offered) {
+    if (offered.isEmpty()) {
       return null;
     }
-    List<String> offered = LIST.splitToList(header);
     return SUBPROTOCOLS.stream()
         .filter(offered::contains)
         .findFirst()

@@ -10,13 +10,17 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.Value;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Hrana's rules for arguments. Each parameter needs one, and each must have a parameter. A named
- * one may leave out its prefix, and wins over a positional one.
+ * one may leave out its prefix, and wins over a positional one. A parameter that would get none
+ * takes one whose name differs only in its prefix, since Turso's driver for Python gives each a
+ * colon.
  */
 final class Arguments {
   private final WireReader positional = new WireReader();
@@ -30,7 +34,8 @@ final class Arguments {
           "the statement has %s parameters, but %s arguments were given"
               .formatted(count, positionalCount));
     }
-    WireReader @Nullable [] named = hasNamed ? match(statement, stmt.rewind()) : null;
+    WireReader @Nullable [] named =
+        hasNamed ? match(statement, stmt.rewind(), positionalCount) : null;
     stmt.rewind();
     for (int index = 0; index < count; index++) {
       boolean given = index < positionalCount && stmt.next(Stmt.ARGS_FIELD_NUMBER);
@@ -56,7 +61,7 @@ final class Arguments {
   }
 
   /** The named arguments' values in the order of the parameters, with gaps. */
-  private static WireReader[] match(Statement statement, WireReader stmt) {
+  private static WireReader[] match(Statement statement, WireReader stmt, int positionalCount) {
     Map<String, WireReader> byName = new LinkedHashMap<>();
     for (WireReader argument = new WireReader(); stmt.next(Stmt.NAMED_ARGS_FIELD_NUMBER); ) {
       String name = argument.enter(stmt).next(NamedArg.NAME_FIELD_NUMBER) ? argument.string() : "";
@@ -71,6 +76,9 @@ final class Arguments {
       String name = statement.parameterName(index + 1);
       if (name != null) {
         String key = byName.containsKey(name) ? name : name.substring(1);
+        if (!byName.containsKey(key) && index >= positionalCount) {
+          key = withOnlyPrefix(key, byName.keySet());
+        }
         values[index] = byName.get(key);
         used.add(key);
       }
@@ -81,6 +89,13 @@ final class Arguments {
       }
     }
     return values;
+  }
+
+  /** The bare name itself, unless exactly one of the given names is that with a prefix. */
+  private static String withOnlyPrefix(String bare, Set<String> given) {
+    List<String> names =
+        Stream.of(":", "@", "$").map(it -> it + bare).filter(given::contains).toList();
+    return names.size() == 1 ? names.getFirst() : bare;
   }
 
   private static void bind(Statement statement, int parameter, WireReader value) {

@@ -52,6 +52,51 @@ class ApiTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "https://edge/db/acme/my--app/v2/pipeline, 200",
+    "HTTP://my--app--acme.db.example:80/v2/pipeline?a=b, 200",
+    "http://my--app--rival.db.example/v2/pipeline, 403",
+    "http://user@my--app--acme.db.example/v2/pipeline, 404"
+  })
+  void aWholeUrlNamesTheHostToo(String url, int status) {
+    for (int sameAgain = 0; sameAgain < 2; sameAgain++) {
+      assertThat(
+              wire.call("POST", url, token("group"), EMPTY, "Host: my--app--acme.db.example")
+                  .status())
+          .isEqualTo(status);
+    }
+  }
+
+  @Test
+  void aBalancersCheckByOptionsGetsThePagesStatus() {
+    assertThat(wire.call("OPTIONS", "/health", "", "").status()).isEqualTo(200);
+    assertThat(wire.call("OPTIONS", "/", "", "").status())
+        .isIn(204, wire.call("GET", "/", "", "").status());
+    rig.world.machine("routing").powerLoss();
+
+    assertThat(wire.call("OPTIONS", "/ready", "", "").status()).isEqualTo(503);
+  }
+
+  @Test
+  void anAnswerThatACacheMayKeepIsDated() {
+    assertThat(wire.call("GET", "/health", "", "").head()).containsPattern("date: \\w{3}, .* GMT");
+  }
+
+  @Test
+  void aHandshakeThatAProxyHasSpoiltIsToldSo() {
+    Wire.Received answer =
+        wire.call(
+            "GET",
+            "/db/acme/my--app/",
+            "",
+            "",
+            "Sec-WebSocket-Version: 13",
+            "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==");
+
+    assertThat(answer.message()).contains("Upgrade: websocket", "a proxy");
+  }
+
+  @ParameterizedTest
   @CsvSource(
       delimiter = '|',
       textBlock =

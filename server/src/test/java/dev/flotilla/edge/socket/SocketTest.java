@@ -65,13 +65,27 @@ class SocketTest {
             "Upgrade: websocket",
             "Sec-WebSocket-Version: 13",
             "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
-            "Sec-WebSocket-Protocol: hrana1, hrana3, hrana9");
+            "Sec-WebSocket-Protocol: hrana1",
+            "Sec-WebSocket-Protocol: hrana9, hrana3");
     assertThat(answer.head()).contains("101", "sec-websocket-protocol: hrana3");
   }
 
   @AfterEach
   void nothingStaysHeld() {
     rig.hangUp(wire);
+  }
+
+  @Test
+  void aQuietSocketIsPingedEveryFifteenSeconds() {
+    greet();
+    long start = rig.edge.context().loop().nanoTime();
+    for (int i = 0; i < 10; i++) {
+      wire.runFor(Duration.ofSeconds(15));
+      assertThat(wire.take(2)).containsExactly(PING, 0);
+    }
+
+    assertThat(Duration.ofNanos(rig.edge.context().loop().nanoTime() - start))
+        .isLessThan(Duration.ofSeconds(155));
   }
 
   @Test

@@ -57,6 +57,7 @@ final class QueryBodies {
                     .format()
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .whenComplete((_, _) -> onDecoded.run())
+        .thenApply(baton -> TrackedTransactions.current(baton, requests))
         .thenCompose(baton ->
             BatonMarks.in(baton).isLost()
                     && QueryShortcut.takes(endpoint.format())
@@ -135,7 +136,10 @@ final class QueryBodies {
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    if (!baton.isEmpty() && !BatonMarks.in(EncodedResult.batonIn(answer)).isLost()) {
+    String next = EncodedResult.batonIn(answer);
+    if (!baton.isEmpty()
+        && !BatonMarks.isAfterFailedCommit(baton)
+        && (!BatonMarks.in(next).isLost() || BatonMarks.isAfterFailedCommit(next))) {
       clientLoop.close(endpoint.access(), BatonMarks.original(baton));
     }
     return budget.encode(

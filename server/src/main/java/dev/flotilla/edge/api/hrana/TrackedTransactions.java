@@ -69,6 +69,17 @@ final class TrackedTransactions {
             || LostTransaction.beginsWithRollback(requests));
   }
 
+  /**
+   * The baton under which a request runs: one that has work to do leaves a failed commit behind.
+   */
+  static String current(String baton, Buffer requests) {
+    return BatonMarks.isAfterFailedCommit(baton)
+            && !LostTransaction.beginsWithRollback(requests)
+            && !new PipelinePeek().onlyAsksAutocommit(requests)
+        ? BatonMarks.afterRollback(baton)
+        : baton;
+  }
+
   /** With no baton, the client is told that its stream has ended. */
   static Buffer refuse(String baton, Buffer requests, Failure failure) {
     SqlError error =

@@ -11,6 +11,7 @@ import dev.flotilla.edge.api.live.DatabaseRoutes.Asked;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.http.Bridged;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.query.Access;
@@ -24,7 +25,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.PullUpdates;
-import dev.flotilla.wire.sync.SyncPlan;
 import dev.flotilla.wire.sync.WalPlace;
 import java.time.Duration;
 import java.util.Map;
@@ -55,7 +55,10 @@ final class SyncApi {
   }
 
   void addTo(DatabaseRoutes routes) {
-    routes.add(Endpoint.get("/info"), asked -> onNodeLoop(asked, _ -> info(asked)));
+    routes.add(
+        Endpoint.get("/info"),
+        asked -> onNodeLoop(asked, _ -> info(asked)),
+        (request, refusal) -> Handler.of(generationDespite(request, refusal)));
     routes.add(
         Endpoint.get("/export/{generation}"), asked -> onNodeLoop(asked, _ -> export(asked)));
     routes.add(Endpoint.get(FRAMES), asked -> onNodeLoop(asked, _ -> frames(asked)));
@@ -84,28 +87,33 @@ final class SyncApi {
         body -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body)));
   }
 
-  /**
-   * Each replica gets a generation of its own, by which it is known from then on. A client that is
-   * refused one turns to gRPC for good, so a refusal that may pass is left to its next call. That
-   * of a missing database is, for libSQL alone, which sends neither of the usual headers.
-   */
   private CompletableFuture<Response> info(Asked asked) {
-    boolean isLibsql =
-        asked.request().header("user-agent").isEmpty()
-            && asked.request().header("accept").isEmpty();
     return syncs
         .plan(asked.access(), PlanSync.newBuilder())
-        .exceptionally(thrown -> {
-          Failure failure = Failure.of(thrown);
-          if (failure.code().httpStatus() < Code.OVERLOADED.httpStatus()
-              && !(isLibsql && failure.code() == Code.NOT_FOUND)) {
-            throw failure;
-          }
-          return SyncPlan.getDefaultInstance();
-        })
-        .thenApply(_ ->
-            Response.json(
-                Map.of("current_generation", context.random().nextInt(1, MAX_FIRST_GENERATION))));
+        .handle((_, thrown) ->
+            thrown == null
+                ? newGeneration()
+                : generationDespite(asked.request(), Failure.of(thrown)));
+  }
+
+  /**
+   * A client that is refused a generation turns to gRPC for good, so a refusal that may pass is
+   * left to its next call. For libSQL, which sends neither of the usual headers, so is any but a
+   * 401.
+   */
+  private Response generationDespite(RequestHead request, Failure refusal) {
+    boolean isLibsql = request.header("user-agent").isEmpty() && request.header("accept").isEmpty();
+    if (refusal.code().httpStatus() < Code.OVERLOADED.httpStatus()
+        && (!isLibsql || refusal.code() == Code.UNAUTHORIZED)) {
+      throw refusal;
+    }
+    return newGeneration();
+  }
+
+  /** Each replica gets one of its own, by which it is known from then on. Any loop may ask. */
+  private Response newGeneration() {
+    return Response.json(
+        Map.of("current_generation", context.random().nextInt(1, MAX_FIRST_GENERATION)));
   }
 
   private CompletableFuture<Response> export(Asked asked) {

@@ -117,7 +117,10 @@ public final class Auditor {
     RequestHead request = call.request();
     AuditEntry.Builder entry =
         call.audit()
-            .setAddress(request.address())
+            .setAddress(
+                edge.settings()
+                    .trustedProxies()
+                    .callerOf(request.address(), request.list("x-forwarded-for")))
             .setMethod(request.method())
             .setPath(request.safePath(this::isShown))
             .setStatus(response.status());

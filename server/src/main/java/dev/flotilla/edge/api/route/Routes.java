@@ -51,6 +51,7 @@ public final class Routes {
   private final Callers callers;
   private final Auditor auditor;
   private final List<Row> rows = new ArrayList<>();
+  private final List<Row> openPages = new ArrayList<>();
 
   public Routes(Callers callers, Auditor auditor) {
     this.callers = callers;
@@ -59,7 +60,9 @@ public final class Routes {
 
   /** Adds a page that needs no token. It has one meaning, so monitors may add what they like. */
   public void forAnyone(String path, Function<ApiCall, CompletableFuture<?>> action) {
-    add(Endpoint.get(path), call -> _ -> respond(action.apply(call)));
+    Row page = new Row(Endpoint.get(path), call -> _ -> respond(action.apply(call)));
+    rows.add(page);
+    openPages.add(page);
   }
 
   public void forOperator(Endpoint endpoint, Function<ApiCall, CompletableFuture<?>> action) {
@@ -118,10 +121,7 @@ public final class Routes {
         continue;
       }
       if (row.endpoint().method().equals(request.method())) {
-        Deadline deadline = new Deadline(clientLoop.context().loop());
-        ApiCall call =
-            new ApiCall(row.endpoint(), request, match.get(), deadline, AuditEntry.newBuilder());
-        return serve(row.handler(), call, clientLoop);
+        return serve(row, request, match.get(), clientLoop);
       }
       allowed.add(row.endpoint().method());
     }
@@ -130,8 +130,25 @@ public final class Routes {
         : wrongMethod(request, String.join(", ", allowed));
   }
 
-  private static Service.Handler serve(Handler handler, ApiCall call, ClientLoop clientLoop) {
-    var respond = handler.admit(call);
+  /** HAProxy checks a page with {@code OPTIONS}, so one that needs no token answers as to a GET. */
+  public Service.Handler acceptOptions(RequestHead request, ClientLoop clientLoop) {
+    return openPages.stream()
+        .flatMap(page ->
+            page
+                .endpoint()
+                .match(request.path())
+                .map(match -> serve(page, request, match, clientLoop))
+                .stream())
+        .findFirst()
+        .orElseGet(() -> Service.Handler.of(Response.empty(204)));
+  }
+
+  private static Service.Handler serve(
+      Row row, RequestHead request, Map<String, String> placeholders, ClientLoop clientLoop) {
+    Deadline deadline = new Deadline(clientLoop.context().loop());
+    ApiCall call =
+        new ApiCall(row.endpoint(), request, placeholders, deadline, AuditEntry.newBuilder());
+    var respond = row.handler().admit(call);
     return Service.Handler.whole(
         clientLoop.budget(),
         Budget.SMALL_BYTES,

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.api.route;
 
 import com.google.common.base.Ascii;
+import com.google.common.net.InternetDomainName;
 import dev.flotilla.edge.EdgeSettings;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.query.Address;
@@ -26,14 +27,17 @@ public final class Urls {
         settings.publicUrl().isEmpty()
             ? "http://" + request.header(HttpHeaderNames.HOST)
             : settings.publicUrl();
+    String host = name + SEPARATOR + slug + domainSuffix;
     // Clients take a label that starts with "xn--" for Punycode, and refuse it if it is not.
-    if (settings.domain().isEmpty() || (name + SEPARATOR).startsWith("xn--")) {
+    if (settings.domain().isEmpty()
+        || host.startsWith("xn--")
+        || !InternetDomainName.isValid(host)) {
       return edge + "/db/" + slug + "/" + name + "/";
     }
     String authority = withoutScheme(edge);
     String scheme = edge.substring(0, edge.length() - authority.length());
     String port = authority.substring(withoutPort(authority).length());
-    return scheme + name + SEPARATOR + slug + domainSuffix + port;
+    return scheme + host + port;
   }
 
   /**

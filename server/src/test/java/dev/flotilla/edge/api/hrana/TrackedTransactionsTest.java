@@ -40,7 +40,8 @@ class TrackedTransactionsTest {
     rig.peers.queryFailure = Optional.empty();
     rig.peers.queries.clear();
 
-    for (String sql : new String[] {"INSERT", "ROLLBACK TO a", "ROLLBACK; INSERT", "COMMIT"}) {
+    for (String sql :
+        new String[] {"INSERT", "ROLLBACK TO a", "ROLLBACK; INSERT", "COMMIT; INSERT"}) {
       Wire.Received answer = post(script(lost, sql));
       assertThat(assertRefused(answer, "STREAM_EXPIRED")).isEqualTo(lost);
       assertThat(answer.json().at("/results/1/response").toString()).contains("false");
@@ -57,6 +58,33 @@ class TrackedTransactionsTest {
     assertThat(rig.peers.queries)
         .singleElement()
         .matches(it -> it.getBaton().equals(OPEN) && it.getRequests(0).hasClose());
+  }
+
+  /** Go's {@code database/sql} sends no ROLLBACK then, and the JavaScript driver does. */
+  @ParameterizedTest
+  @CsvSource({"t.k.open, COMMIT", "t.lost.t.k.open, end transaction;"})
+  void aRefusedCommitEndsTheTransactionWithOrWithoutARollback(String baton, String commit) {
+    rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
+    JsonNode refused = post(script(baton, commit)).json();
+    rig.peers.queryFailure = Optional.empty();
+    wire.runFor(Duration.ofSeconds(1));
+    String ended = refused.get("baton").asText();
+
+    assertThat(refused.at("/results/0/type").asText()).isEqualTo("error");
+    assertThat(refused.at("/results/1/response/is_autocommit").asBoolean()).isTrue();
+    assertThat(rig.peers.queries.getLast().getRequests(0).hasClose()).isTrue();
+    assertThat(
+            post("{\"baton\":\"%s\",\"requests\":[{\"type\":\"get_autocommit\"}]}".formatted(ended))
+                .body())
+        .contains(ended, "true");
+    assertThat(post(script(ended, "ROLLBACK")).json().at("/results/0/type").asText())
+        .isEqualTo("ok");
+
+    rig.peers.queries.clear();
+    post(script(ended, "INSERT"));
+    assertThat(rig.peers.queries)
+        .singleElement()
+        .matches(it -> it.getBaton().startsWith("t.a.k.n."));
   }
 
   @Test

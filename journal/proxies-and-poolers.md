@@ -1,0 +1,22 @@
+# Proxies, poolers and other clients
+
+A study put real nginx, HAProxy and PgBouncer around a fleet, and ran Turso's drivers for Go and Python. Eleven of its scripts failed.
+
+| Problem | Chosen | Not chosen, and why |
+|---|---|---|
+| HAProxy checks with `OPTIONS`, and always got 204 | Only an `OPTIONS` with an `Origin` is a preflight. Another is answered as a `GET` on the pages that need no token. | Reading every such `OPTIONS` as a `GET`. A bare `option httpchk` asks for `/`, so an upgrade could have marked every edge as down. |
+| Proxies cut a socket after 50 s of silence | A ping every 15 s, as event streams have. The client still has a minute to take it. | Shortening the patience too, which would close slow clients that worked. |
+| The JVM keeps an address for 30 s | The security properties, set to 1 s as the node starts. | The system properties. The JDK's own `java.security` sets the time for failures, and wins over them. |
+| A pooler lends a session for one transaction | No named statements. The three settings go ahead of each statement with `set_config(…, true)`, in the same implicit transaction and round trip. | `BEGIN; SET LOCAL …; COMMIT` around each append: a second round trip, and a paused sequencer would hold a lock. Settings of the role: they need a right that the manual does not ask for. |
+| Go's pool sends no `ROLLBACK` after a failed `COMMIT` | A refused lone `COMMIT` ends the lost transaction. Its baton still accepts one `ROLLBACK`. | Plain autocommit. The JavaScript driver's `transaction()` sends a `ROLLBACK` outside any `try`, so "no transaction is active" would have hidden `OUTCOME_UNKNOWN`. |
+| Python's driver sends `:a` for `@a` | Another prefix counts only if the parameter would get nothing, and if exactly one name fits. | Matching all names without prefixes, which changes the answer of calls that work today. |
+| A name that no client can use | `fleet init` and `fleet apply` refuse a new one. A running fleet keeps its own. | Refusing it in the fleet file, which would stop nodes of 0.5.0 at their upgrade. |
+
+`PostgresBehindPoolerTest` reads `synchronous_commit` in a deferred trigger, so at the commit itself, on a server that has it off. It sends `DISCARD ALL` between appends.
+
+## Mismatches that stay
+
+- The condition `error` for a skipped step, and `store_sql` of an id in use. Hrana 3 and Turso's newer protocol contradict each other at the same URL, and no driver sends either. A change would run a step that a program written for Hrana expects to be skipped.
+- An infinity stays `1e999`. A `null` would be a wrong answer.
+- `Date` is sent only for `GET`, the one method whose answers a cache may keep. A query's answer is spared its 37 bytes.
+- A `COMMIT` that the *host* fails, for a limit, still needs its `ROLLBACK`.
