@@ -483,3 +483,4 @@ A third tester, who wrote none of them, read these changes.
 | `backup-recovery.test.ts` and `backup.test.ts` in c2f1ced3 | The same. Only the order in which clusters are stopped after the last assertion has changed. |
 | `api-tokens.ts` | As strict. The scope `read` is now honoured, so an unknown scope takes its place. |
 | `TrackedTransactionsTest.afterARefusalNothingRunsUntilTheRollback` | Its lone `COMMIT` became `COMMIT; INSERT`. A lone one still fails and runs nothing, but now ends the transaction, which a new test covers. |
+| `OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer` | A routing replica may now start an overridden shard, so the test drops that call too. Its assertions are the same. |

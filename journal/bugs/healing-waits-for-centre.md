@@ -1,8 +1,8 @@
 # A shard stayed stopped for a central outage that began during its healing
 
 - **Promise:** B1, B7
-- **State:** partly fixed
-- **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem`; for what is left, `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, expected to fail
+- **State:** fixed
+- **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` and `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, `OverrideCrashTest.onceItIsPublishedItNeedsNoCentre` and the two after it
 - **Cost:** A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member.
 
 The simulator showed it, in seeds such as 84620.
@@ -26,7 +26,22 @@ A stand-in gives an era a second heir, while a lost disk may hold the first one'
 A later attempt also took the heir's unchanged disk as proof that its era had not served. The heir may now have served from another disk meanwhile, so that takes its unchanged process (`soItDoesIfTheHeirReturnsToTheDiskThatWasNamed`).
 An heir that stays down is a [second fault](history-second-fault-no-vote.md), which a sequencer could not heal either.
 
-**Left.** An override that may give writes up still needs the sequencer until its era has a leader.
+**What was left in 0.5.0.** An override that may give writes up still needed the sequencer until its era has a leader.
 
 Naming an heir for such an override was tried in the simulator. The shard served without the centre, and confirmed five writes. Then the heir got an old disk while another member was down, and the centre returned.
-The sequencer resumed the open override under the operator's old consent, and a read lacked all five. A safe version must end that consent once the era may have served. Restores, which compare a backup with the last closed era, must then count such eras too. That was not built.
+The sequencer resumed the open override under the operator's old consent, and a read lacked all five. A safe version must end that consent once the era may have served. Restores, which compare a backup with the last closed era, must then count such eras too.
+
+**The third fix** names the heir of every override, at level 6. The question was when the consent ends.
+
+| The consent ends | Verdict |
+|---|---|
+| When the heir is published | On paper. A member that restarted anywhere in an override would then need the operator again, and `OverrideCrashTest` demands that it does not. |
+| When a quorum of routing replicas has stored that the era serves | On paper. It is exact, but a new replicated record for one rare case. |
+| When a copy has an entry from a leader of the new era | Chosen. A routing replica lets an unclosed era serve only once every node that the operator counted on has synced such an entry. So any of those disks shows it. If none of them reaches the accepted position any more, the consent ends too. |
+
+The heir also tells the other members to trust their disks, if the sequencer fell between its appointment and theirs. A healing had not needed that, since its members trust their disks already.
+A restore compares the backup with such eras too, and so may ask for `--accept-older` after an override that never served.
+
+Two faults within one override can still make the shard wait for the centre: a node that was counted on stays down, the heir reboots before its election, or an absent member returns with commits that the heir lacks. In the last case going on would give up writes that are in reach.
+
+A first version of the test put the heir on an old disk whose mark had gone too, beside an empty one. The shard then lost the five writes by an ordinary recovery, with no override involved. That is the limit of two lost disks, so the test's old disk now keeps its mark.

@@ -1,8 +1,8 @@
 # An override marked creates that were under way as lost, though no disk was lost
 
 - **Promise:** A database can be queried once its create is acknowledged
-- **State:** partly fixed
-- **Test:** `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; for what is left, `andSoDoesOneThatCannotProveIt`, expected to fail
+- **State:** fixed, but for a limit
+- **Test:** `OverrideTest.anOverrideThatLosesNothingMakesTheCreatesThatWereUnderWay`; `andOneThatDoesWithoutAMemberAfterTheOthersHaveRebooted` and the two after it; for the limits, `andSoDoesOneThatCannotProveIt` and `norIsItIfNoWitnessHasSeenTheCreate`, expected to fail
 - **Cost:** If the proof fails only after the fence, the override takes a second attempt.
 
 The last independent test of 0.4.0 found it, six times in runs with overrides. Those databases answered 503 until they were deleted.
@@ -21,9 +21,25 @@ Its leader applies that whole log before it looks for creates that it lacks. `aC
 But a recovery would have accepted the very answers that the survey had. They now count as proof too (`andSoDoesOneThatComesBeforeRebootedMembersHaveRecovered`).
 In 717385 the override did without one member while another was in doubt, which is the case below. So is 721143 at 5110ac7f. No judge excuses it, so such seeds fail.
 
-**Left, with proof.** Without either proof, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
+**Left, with proof.** If two disks are gone, such a create is still marked as lost, and gets 504. Two emptied disks look the same whether or not they had committed it and taken writes.
 The sequencer's own knowledge is no help. It used to have the creates made that nobody could have confirmed, and that [served a written database empty](unconfirmed-create-served-empty.md).
 An edge that reports its 504 to the sequencer would only widen that hole.
 
 **A failed try.** To spare the creates of such seeds, we let a majority of rebooted members count as proof. The order was then carried out as a healing, and in both cases of the test above the shard had no leader by the order's deadline. We did not trace why.
 The proof is also unsound on paper: a reboot may bring an old disk, and the absent member may be the only one that knows. `ifThatRebootBroughtAnOldDiskTheDatabaseIsNotMadeAgainEmpty` holds that case, though it passed with the try too. The try was taken out.
+
+**The third fix.** An outside record showed the lost create in 14 of 15 overrides. In each, one member was away and two had rebooted, which is the usual reason for an override.
+
+| Option | Verdict |
+|---|---|
+| Let a database serve only once all three members, or the catalog, know that it was made | On paper. It is sound, but costs every create a second commit. |
+| Place no create on a shard whose last delivery is unanswered | On paper. It shortens the 3 s in which creates are admitted, but some are always under way at the peak. |
+| Delete such a database in place of marking it | On paper. A create that had been confirmed would turn into a 404. |
+| Make it, if nothing shows a loss | Chosen |
+
+Unlike the failed try, the order stays an override in every other way. Only the catch-up differs, and only if all members but one answer from disks that may vouch and have the sequencer's last sighting.
+The placement notes since which era every override has been like that, because a second override can come before the shard has caught up with the first.
+
+**It has a price.** The objection to the failed try still holds in one narrow case, which was safe in 0.5.0: the database is then made again empty, and not marked.
+That takes an absent member, an old disk that has lost both marks, a third member that lacks the create, and a sequencer that has seen neither the create nor anything else that those two lack.
+The writes are lost either way, with the operator's consent, as are the same moment's writes to the shard's other databases. The second mark and the sighting of each create, both new since the try, are what make the case so narrow.

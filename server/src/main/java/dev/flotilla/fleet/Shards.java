@@ -11,6 +11,9 @@ public final class Shards {
   /** From here on a placement has the membership with which its shard's last move ended. */
   public static final int SETTLED_LEVEL = 6;
 
+  /** From here on an override that may lose entries names its heir, and notes signs of a loss. */
+  public static final int NAMED_HEIRS_LEVEL = 6;
+
   /** Lower numbers are the usage ledger's. */
   public static final int FIRST_DATA_SHARD = 1_000;
 
@@ -35,7 +38,7 @@ public final class Shards {
     return shard.hasPending() ? shard.getPending().getLedEra() : shard.getEra();
   }
 
-  /** The heir of a healing that is open. Its era needs no sequencer, to begin or to serve. */
+  /** The heir of an override that is open. Its era needs no sequencer, to begin or to serve. */
   public static Optional<NamedHeir> namedHeir(Placement shard) {
     return shard.getPending().getHeirsList().stream()
         .filter(it -> it.getEra() == shard.getEra())
@@ -52,7 +55,15 @@ public final class Shards {
     return shard.hasHealedFrom() ? shard.getHealedFrom() : ledEra(shard);
   }
 
-  /** The same, or that of an override or a restore that is still under way. */
+  /** The same, or that of an open override which may have served without the sequencer. */
+  public static int lastServedLossEra(Placement shard) {
+    return shard.getPending().getHeirsList().stream()
+        .filter(NamedHeir::getMayLose)
+        .mapToInt(NamedHeir::getEra)
+        .reduce(wholeSinceEra(shard), Math::max);
+  }
+
+  /** The same, or that of any override or restore that is still under way. */
   public static int lastLossEra(Placement shard) {
     return shard.hasPending() && !shard.getPending().getHeals()
         ? shard.getEra()

@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
  * A data shard's leader after an override or a restore. The entries that were lost may have held
  * deletes, rotations, blocks and moves, so it serves nothing, and confirms no entry, until it has
  * made up for them. The sequencer tells it, once it has noted in the catalog that this era has had
- * a leader. A routing replica can do so after that, or at once for a healing.
+ * a leader. A routing replica can do so after that, or at once if the heir was named.
  */
 final class EraStart {
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
@@ -118,8 +118,11 @@ final class EraStart {
       return;
     }
     Store.Snapshot snapshot = context.store().snapshot();
+    // With no sign of a loss, the creates that the shard lacks have only been waiting for it.
+    boolean isIntact = feed.hasIntactSinceEra() && caughtUpEra >= feed.getIntactSinceEra();
+    long lostThrough = isIntact ? 0 : feed.getCommitted();
     CatchUp catchUp =
-        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), feed.getCommitted(), feed);
+        new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), lostThrough, feed);
     Futures.on(
         context.loop(),
         context

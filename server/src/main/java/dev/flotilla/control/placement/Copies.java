@@ -19,6 +19,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** What the nodes that have answered hold of a shard, and what an override may make of that. */
 public record Copies(Placement placement, Map<String, Copy> byNode) {
@@ -63,7 +64,11 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
 
   /** The placement that opens an override. */
   Placement.Builder inNextEra(PendingOverride accepted, long wallMillis) {
-    return placement.toBuilder()
+    Placement.Builder opened = placement.toBuilder();
+    if (!accepted.getHeals()) {
+      opened.clearIntactSinceEra();
+    }
+    return opened
         .setEra(nextEra(wallMillis))
         .setPending(
             accepted.toBuilder()
@@ -73,8 +78,23 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   }
 
   /**
-   * Lets the heir of a healing do without the sequencer. Its last era stands for its earlier ones.
+   * Whether every quorum has a disk here that is neither new nor known to be old, and that has the
+   * {@code sighted} entry. The survey must have sought that. This is weaker than a proof of no
+   * loss, since one of those disks may have gone back unseen.
    */
+  boolean showNoLoss(Stamp sighted) {
+    List<String> holders = Shards.holders(placement);
+    long whole =
+        withoutHungDisks().byNode.values().stream()
+            .filter(it -> it.getMayVouch() && it.hasFound())
+            .count();
+    return sighted.hasPosition()
+        && Positions.eraOf(sighted.getPosition()) >= Shards.ledEra(placement)
+        && byNode.values().stream().noneMatch(Copy::getHalted)
+        && whole >= Math.max(2, holders.size() - 1);
+  }
+
+  /** Lets the heir do without the sequencer. Its last era stands for its earlier ones. */
   public void nameHeir(Placement.Builder opened, long version) {
     String node = heir(opened.getPending());
     long incarnation = of(node).getIncarnation();
@@ -93,13 +113,14 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
                 .setIncarnation(incarnation)
                 .setLastTerm(of(node).getLast().getTerm())
                 .setLife(of(node).getLivesOrDefault(node, 0))
+                .setMayLose(!opened.getPending().getHeals())
                 .setVersion(version));
   }
 
   /**
-   * The named heir, if the proof still holds for it. A node that has returned since may have as
-   * good a log, or a longer one whose end was never committed. If the heir has rebooted or lost its
-   * disk, and every member answers, the best copy stands in.
+   * The named heir, if the proof or the consent still holds for it. A node that has returned since
+   * may have as good a log, or a longer one whose end was never committed. If the heir has rebooted
+   * or lost its disk, and every member answers, the best copy stands in.
    */
   String confirmHeir(NamedHeir named) {
     requireEnough();
@@ -122,15 +143,31 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   private boolean mayBeginEra(Copy heir) {
     return Positions.eraOf(heir.getLast()) < placement.getEra()
         && isOfUse(heir)
-        && byNode.values().stream()
+        && rivals(heir, byNode.keySet())
             .noneMatch(it -> Positions.isBefore(heir.getLast(), it.getCommit()))
-        && new NoLoss(this, heir).isProven();
+        && (new NoLoss(this, heir).isProven() || isAcceptedAsBest(heir));
   }
 
   /**
-   * Whether a healing that was never closed may have confirmed writes in an era after this one. Its
-   * heir would show that unless it has restarted. So would one of all the members, since a write is
-   * on two.
+   * The old era may have committed more since the survey, on nodes that the operator counted on.
+   */
+  private boolean isAcceptedAsBest(Copy heir) {
+    PendingOverride accepted = placement.getPending();
+    return new Consent(this, accepted).covers(heir)
+        && rivals(heir, accepted.getCountedOnList())
+            .filter(this::isOfUse)
+            .noneMatch(it -> Positions.isBefore(heir.getLast(), it.getLast()));
+  }
+
+  /** A copy that lacks the entry which the operator sought has a history that is being given up. */
+  private Stream<Copy> rivals(Copy heir, Collection<String> nodes) {
+    return nodes.stream().map(this::of).filter(it -> it.hasFound() || !heir.hasFound());
+  }
+
+  /**
+   * Whether an attempt that was never closed may have confirmed writes in an era after this one.
+   * Its heir would show that unless it has restarted. So would one of all the members, since a
+   * write is on two.
    */
   boolean mayHaveServedAfter(long era) {
     List<NamedHeir> heirs =
@@ -182,13 +219,11 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
    */
   public String heir(PendingOverride accepted) {
     requireEnough();
-    Copies able = withoutHungDisks();
-    boolean hasConsent =
-        !accepted.getHeals() && able.missing(accepted.getCountedOnList()).isEmpty();
-    return able.best()
-        .filter(node -> hasConsent || new NoLoss(this, of(node)).isProven())
-        .filter(node -> !Positions.isBefore(of(node).getLast(), accepted.getLeast()))
-        .filter(node -> of(node).hasFound() || !accepted.hasSought())
+    Consent consent = new Consent(this, accepted);
+    return withoutHungDisks()
+        .best()
+        .filter(node -> consent.isEnough(of(node)))
+        .filter(node -> consent.holds() || new NoLoss(this, of(node)).isProven())
         .orElseThrow(() -> refusal("a node that may have the best copy cannot take part"));
   }
 

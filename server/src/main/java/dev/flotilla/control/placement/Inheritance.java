@@ -8,6 +8,7 @@ import dev.flotilla.raft.log.Positions;
 import dev.flotilla.wire.catalog.NamedHeir;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Copy;
+import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * A host finishes the healings that name it as the heir, if the sequencer does not. Publishing one
+ * A host finishes the overrides that name it as the heir, if the sequencer does not. Publishing one
  * ends the old era, so the shard would otherwise stay stopped for a whole central outage.
  */
 public final class Inheritance {
@@ -63,8 +64,22 @@ public final class Inheritance {
   private CompletableFuture<?> finish(Copies copies) {
     NamedHeir self = Shards.namedHeir(copies.placement()).orElseThrow();
     Copy own = copies.byNode().get(context.name());
-    return own == null || Positions.eraOf(own.getLast()) >= self.getEra()
-        ? completedFuture(null)
-        : steps.carryOut(copies.placement(), self.getVersion(), copies);
+    if (own == null) {
+      return completedFuture(null);
+    }
+    if (Positions.eraOf(own.getLast()) < self.getEra()) {
+      return steps.carryOut(copies.placement(), self.getVersion(), copies);
+    }
+    return awaitsFirstElection(own, self)
+        ? steps.tellOthers(copies, context.name(), own.getLatest())
+        : completedFuture(null);
+  }
+
+  /** Only the heir can be an era's first leader, so nobody has acknowledged anything in it yet. */
+  private static boolean awaitsFirstElection(Copy own, NamedHeir self) {
+    Position last = Positions.later(own.getLast(), own.getFloor());
+    return own.getTakesPart()
+        && Positions.eraOf(last) == self.getEra()
+        && !Positions.isLeadersEntry(last);
   }
 }

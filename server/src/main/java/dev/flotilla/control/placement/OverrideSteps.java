@@ -83,20 +83,28 @@ public record OverrideSteps(NodeContext context) {
         Shards.namedHeir(fenced.placement())
             .map(fenced::confirmHeir)
             .orElseGet(() -> fenced.heir(fenced.placement().getPending()));
-    Appointment order =
-        Appointment.newBuilder()
-            .setShard(fenced.placement().getShard())
-            .setHeir(heir)
-            .setMembership(firstMembership(fenced, heir).setTargetVersion(version))
-            .build();
-    Set<String> others = Sets.difference(fenced.byNode().keySet(), Set.of(heir));
-    return send(order, heir, fenced)
-        .thenCompose(_ -> Futures.gather(others, node -> send(order, node, fenced)));
+    Membership first = firstMembership(fenced, heir).setTargetVersion(version).build();
+    return send(heir, fenced, heir, first).thenCompose(_ -> tellOthers(fenced, heir, first));
   }
 
-  private CompletableFuture<Empty> send(Appointment order, String node, Copies fenced) {
-    Appointment own = order.toBuilder().setIncarnation(fenced.of(node).getIncarnation()).build();
-    return context.network().call(node, ReplicaCalls.APPOINT, own, ORDER_TIMEOUT);
+  /**
+   * Has the other nodes trust their disks, and vote for an heir that has the {@code first} entry.
+   */
+  CompletableFuture<?> tellOthers(Copies copies, String heir, Membership first) {
+    return Futures.gather(
+        Sets.difference(copies.byNode().keySet(), Set.of(heir)),
+        node -> send(node, copies, heir, first));
+  }
+
+  private CompletableFuture<Empty> send(String node, Copies copies, String heir, Membership first) {
+    Appointment order =
+        Appointment.newBuilder()
+            .setShard(copies.placement().getShard())
+            .setIncarnation(copies.of(node).getIncarnation())
+            .setHeir(heir)
+            .setMembership(first)
+            .build();
+    return context.network().call(node, ReplicaCalls.APPOINT, order, ORDER_TIMEOUT);
   }
 
   /** The catalog names the voters, since those in the heir's log may have left long ago. */

@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  *   <li><b>Publish</b> the era in the shard's placement, along with the loss that is accepted.
  *   <li><b>Fence</b> a majority, so that the old era commits nothing more.
  *   <li><b>Appoint</b> the best fenced copy. It alone has an entry of the era, so it alone can win.
- *   <li><b>Close</b> the override in the placement. A data shard serves nothing before that.
+ *   <li><b>Close</b> the override in the placement.
  * </ol>
  *
  * <p>If no member has a copy, a {@link Refounding} takes the place of steps 3 and 4. An override
@@ -51,8 +51,10 @@ import org.slf4j.LoggerFactory;
  * <p>An operator orders an override. The sequencer also begins one by itself, to <i>heal</i> a
  * shard that has lost one of its two voters, if {@link NoLoss} proves that this loses nothing. With
  * that proof an operator's order is carried out as a healing too, so that the shard need take no
- * database for lost. A healing names its heir in step 2, and then needs no sequencer: see {@link
- * Inheritance}.
+ * database for lost.
+ *
+ * <p>An override that names its heir in step 2 then needs no sequencer: see {@link Inheritance}.
+ * Without that, a data shard serves nothing before step 5.
  */
 public final class Overrides {
   private static final Logger LOG = LoggerFactory.getLogger(Overrides.class);
@@ -74,7 +76,7 @@ public final class Overrides {
     String obstacle = "";
   }
 
-  private record Survey(Copies copies, boolean provesNoLoss) {
+  private record Survey(Copies copies, boolean provesNoLoss, boolean showsNoLoss) {
     /**
      * An operator's consent to a loss is used only where there is no proof that nothing is lost.
      */
@@ -191,17 +193,27 @@ public final class Overrides {
   }
 
   private CompletableFuture<Survey> survey(Placement placement) {
+    Stamp sighted = sightings.apply(placement.getShard());
     if (placement.hasPending() && !placement.getPending().getHeals()) {
       // That attempt may have given entries up.
-      return steps.survey(placement).thenApply(it -> new Survey(it, /* provesNoLoss= */ false));
+      CompletableFuture<Boolean> showsNoLoss =
+          placement.hasIntactSinceEra()
+              ? steps.survey(placement, sighted).thenApply(it -> it.showNoLoss(sighted))
+              : completedFuture(false);
+      return steps
+          .survey(placement)
+          .thenCombine(
+              showsNoLoss, (it, shows) -> new Survey(it, /* provesNoLoss= */ false, shows));
     }
-    Stamp sighted = sightings.apply(placement.getShard());
     return steps
         .survey(placement, sighted)
         .thenCompose(first ->
-            steps
-                .seekLacked(first.withoutFinds())
-                .thenApply(it -> new Survey(it, first.proofOfNoLoss(sighted).isPresent())));
+            steps.seekLacked(first.withoutFinds()).thenApply(it -> judge(it, first, sighted)));
+  }
+
+  /** Only the {@code first} answers tell who has the entry that the witness has sighted. */
+  private static Survey judge(Copies copies, Copies first, Stamp sighted) {
+    return new Survey(copies, first.proofOfNoLoss(sighted).isPresent(), first.showNoLoss(sighted));
   }
 
   private CompletableFuture<Placement> decide(OverrideShard order, Survey found) {
@@ -218,13 +230,26 @@ public final class Overrides {
           "the sequencer has no answer from %s, so nothing was changed"
               .formatted(String.join(" or ", missing)));
     }
-    return goOnFromBest(copies, found.termsFor(copies.consent()));
+    return goOnFromBest(found, found.termsFor(copies.consent()));
   }
 
   /** Completes once the override is published. */
-  private CompletableFuture<Placement> goOnFromBest(Copies copies, PendingOverride accepted) {
+  private CompletableFuture<Placement> goOnFromBest(Survey found, PendingOverride accepted) {
+    Copies copies = found.copies();
     String likelyHeir = copies.heir(accepted);
-    return publish(copies, accepted)
+    Placement before = copies.placement();
+    Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
+    boolean isOfLevel = epoch.context.level().get() >= Shards.NAMED_HEIRS_LEVEL;
+    if (isOfLevel && !accepted.getHeals() && found.showsNoLoss()) {
+      decided.setIntactSinceEra(
+          before.hasIntactSinceEra() ? before.getIntactSinceEra() : Shards.wholeSinceEra(before));
+    }
+    // A lone disk could not show that the consent is spent, and a founding needs the sequencer.
+    if (accepted.getHeals()
+        || (isOfLevel && accepted.getCountedOnCount() > 1 && !accepted.getFoundsEmpty())) {
+      copies.nameHeir(decided, epoch.log.last().getSequence() + 1);
+    }
+    return publish(decided)
         .thenApply(published -> {
           int shard = copies.placement().getShard();
           LOG.warn("Overriding shard {}, whose best copy is on {}", shard, likelyHeir);
@@ -236,7 +261,7 @@ public final class Overrides {
   private CompletableFuture<Placement> foundAnew(Copies copies, boolean fromBackup) {
     Found founding = refounding.plan(copies, fromBackup);
     PendingOverride accepted = copies.consentToFounding().setFoundsEmpty(!fromBackup).build();
-    return publish(copies, accepted)
+    return publish(copies.inNextEra(accepted, epoch.context.loop().wallMillis()))
         .thenApply(Entry::getPlacement)
         .thenCompose(decided -> {
           CompletableFuture<Void> founded = refounding.found(founding, decided.getEra());
@@ -245,12 +270,8 @@ public final class Overrides {
         });
   }
 
-  private CompletableFuture<Entry> publish(Copies copies, PendingOverride accepted) {
+  private CompletableFuture<Entry> publish(Placement.Builder decided) {
     sequencer.checkAvailable();
-    Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
-    if (accepted.getHeals()) {
-      copies.nameHeir(decided, epoch.log.last().getSequence() + 1);
-    }
     // Once it is announced, the routing replicas can tell a recovering voter of it with no centre.
     return epoch.inOffice(
         relocations
@@ -275,7 +296,9 @@ public final class Overrides {
     }
     Placement before = placed.getPlacement();
     Placement.Builder closed = before.toBuilder().setEra(era).clearPending().clearHealedFrom();
-    if (before.getPending().getHeals() && era == before.getEra()) {
+    if (era != before.getEra()) {
+      closed.clearIntactSinceEra();
+    } else if (before.getPending().getHeals()) {
       closed.setHealedFrom(Shards.wholeSinceEra(before));
     }
     return relocations.publish(closed);
@@ -291,10 +314,7 @@ public final class Overrides {
     attemptIfDue(
         placement,
         PendingOverride.newBuilder().setHeals(true).build(),
-        () ->
-            steps
-                .survey(placement, sighted)
-                .thenApply(it -> new Survey(it, it.proofOfNoLoss(sighted).isPresent())),
+        () -> steps.survey(placement, sighted).thenApply(it -> judge(it, it, sighted)),
         copies -> copies.needHealing(sighted) || hasLongNeededThirdVote(copies, sighted));
   }
 
@@ -323,7 +343,7 @@ public final class Overrides {
             .inOffice(survey.get())
             .thenCompose(found ->
                 isNeeded.test(found.copies()) && relocations.isLatest(placement)
-                    ? goOnFromBest(found.copies(), found.termsToResume(accepted))
+                    ? goOnFromBest(found, found.termsToResume(accepted))
                     : completedFuture(placement)));
   }
 

@@ -73,7 +73,7 @@ final class BackupChecks {
       throw Code.CONFLICT.because(
           "shard %s cannot be restored: %s".formatted(shard.getShard(), end.getProblem()));
     }
-    if (end.getEra() < Shards.wholeSinceEra(shard)) {
+    if (end.getEra() < Shards.lastServedLossEra(shard)) {
       throw Code.CONFLICT.because(
           "the backup of shard %s ends before its last override or restore"
               .formatted(shard.getShard()));

@@ -22,6 +22,11 @@ public final class Positions {
     return HardState.era(position.getTerm());
   }
 
+  /** An era's first term has no leader, but only the entry with which an heir begins it. */
+  public static boolean isLeadersEntry(Position position) {
+    return position.getTerm() > HardState.firstTermOf(eraOf(position));
+  }
+
   public static Position of(long term, long index) {
     return Position.newBuilder().setTerm(term).setIndex(index).build();
   }

@@ -7,6 +7,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.transport.Method;
@@ -19,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The sequencer or a member fails at each message of an override. */
 class OverrideCrashTest {
@@ -73,6 +75,64 @@ class OverrideCrashTest {
     }
   }
 
+  @Test
+  void onceItIsPublishedItNeedsNoCentre() {
+    for (int message = STEP + 1; message <= 3 * STEP + CLOSING; message++) {
+      leaveTheLastWritesOnlyOnA();
+
+      overrideAndLoseCentreAt(message);
+
+      assertThat(shard.count()).as("after a loss at message %s", message).isEqualTo(writes);
+      centre().forEach(Machine::restart);
+      shard.runSeconds(10);
+      shard.awaitThreeCopies();
+    }
+  }
+
+  /** The operator has given up the writes from before the order, and none from after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatItsEraConfirmsWithoutTheCentreIsNotGivenUp(boolean isDiskWiped) {
+    leaveTheLastWritesOnlyOnA();
+    var old = shard.a.disk().copy();
+    overrideAndLoseCentreAt(STEP + 1);
+    shard.c.crash();
+    shard.write(5);
+
+    Stream.of(shard.a, shard.b).forEach(Machine::crash);
+    shard.a.disk().restoreUnderMark(old);
+    shard.b.disk().wipe();
+    if (isDiskWiped) {
+      shard.a.disk().wipe();
+    }
+    Stream.concat(Stream.of(shard.a, shard.b, shard.c), centre()).forEach(Machine::restart);
+    shard.runSeconds(30);
+
+    assertThat(shard.world.awaitFailure(shard.countAt(shard.client)))
+        .hasMessageContaining("no leader");
+    assertThat(shard.fleet.reports().get(shard.sequencer().name()).getStuckList())
+        .anyMatch(it -> it.contains("repeat the override"));
+    shard.world.await(shard.override());
+    assertThat(shard.count()).isEqualTo(writes);
+  }
+
+  /** Otherwise a later attempt could find no disk that knows of the era's writes. */
+  @Test
+  void itServesWithoutTheCentreOnlyOnceEveryNodeThatWasCountedOnHasTheEra() {
+    leaveTheLastWritesOnlyOnA();
+    messagesLeft = 3 * STEP;
+    fault = () -> Stream.concat(centre(), Stream.of(shard.c)).forEach(Machine::crash);
+    shard.override();
+    shard.runSeconds(15);
+    assertThat(shard.world.awaitFailure(shard.writeAt(shard.client)).code())
+        .isEqualTo(Code.UNAVAILABLE);
+
+    shard.c.restart();
+    shard.runSeconds(10);
+
+    assertThat(shard.count()).isEqualTo(writes);
+  }
+
   @ParameterizedTest
   @MethodSource("faults")
   void aFoundingAnewCanBeRepeated(String victim, boolean losesPower) {
@@ -119,6 +179,18 @@ class OverrideCrashTest {
     assertThat(shard.fleet.reports().get(shard.sequencer().name()).getStuckList())
         .anyMatch(line -> line.contains("restore the shard if it has a backup"))
         .noneMatch(line -> line.contains("repeat the override"));
+  }
+
+  private void overrideAndLoseCentreAt(int message) {
+    messagesLeft = message;
+    fault = () -> centre().forEach(Machine::crash);
+    shard.override();
+    shard.runSeconds(8);
+    assertThat(centre()).noneMatch(Machine::isUp);
+  }
+
+  private Stream<Machine> centre() {
+    return shard.world.machines().stream().filter(it -> it.node().has(Role.CONTROL));
   }
 
   private void overrideAndFailAt(int message, String victim, boolean losesPower) {

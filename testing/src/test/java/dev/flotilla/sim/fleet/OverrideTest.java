@@ -10,13 +10,16 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Disk;
 import dev.flotilla.sim.World;
+import dev.flotilla.wire.backup.ShardFeed;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.feed.Inquiry;
+import dev.flotilla.wire.placer.SiteSummary;
 import dev.flotilla.wire.raft.Envelope;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
@@ -61,11 +64,19 @@ class OverrideTest {
     world.await(NewDatabases.delete(edge(HOME), account, "deleted", ""));
     var block = ChangeDatabase.newBuilder().setBlockReads(true);
     world.await(home().databases().change(account, "blocked", block, now()));
-    // The feed is the other way for a shard to hear of them, and is too late for the first query.
-    world.network().dropIf(it -> it.method().name().equals("routing.heartbeat"));
+    // The routing replicas are the other way to hear of them, and are too late for the first query.
+    world
+        .network()
+        .dropIf(it ->
+            it.method().equals(RoutingCalls.HEARTBEAT)
+                || it.method().equals(RoutingCalls.SHARD_FEED));
 
     loseDisks(AHEAD);
     overrideAndLoseCentre(Stream.of(deleted, blocked, kept));
+    // The heir has just restarted, so it may have handed over to the shard's home already.
+    assertThat(Stream.concat(Stream.of(BEHIND), AHEAD.stream()))
+        .flatMap(node -> fleet.reports().get(node).getStuckList())
+        .anyMatch(line -> line.contains("until a sequencer has told it what it missed"));
 
     // The shard is asked first. Once it has refused, routing may be able to tell of the delete.
     assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
@@ -108,15 +119,21 @@ class OverrideTest {
   }
 
   @Test
-  @ExpectedToFail("no leader")
   void anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost() {
-    Database kept = create("site-7-a", accountWithLedgerOn(HOME, OptionalLong.empty()), "kept");
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database kept = create("site-7-a", account, "kept");
+    Database deleted = create("site-7-a", account, "deleted");
     stopOneMember();
+    world.await(NewDatabases.delete(edge(HOME), account, "deleted", ""));
+    Database lost = create("site-7-a", account, "lost");
     loseDisks(AHEAD);
 
-    overrideAndLoseCentre(Stream.of(kept));
+    overrideAndLoseCentre(Stream.of(kept, deleted, lost));
 
     write(kept, 1);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
+        .isEqualTo(Code.NOT_FOUND);
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), lost))).hasMessageContaining("lost");
   }
 
   @Test
@@ -188,6 +205,43 @@ class OverrideTest {
     });
   }
 
+  @Test
+  void andOneThatDoesWithoutAMemberAfterTheOthersHaveRebooted() {
+    assertACreateOutlastsAnOverrideAfter(this::stopOneMemberAndRebootTheOthers);
+  }
+
+  @Test
+  void alsoIfAnotherOverrideFollowsBeforeTheShardHasCaughtUp() {
+    List<Integer> shards = shardsOfThirdRegion();
+    assertACreateOutlastsAnOverrideAfter(() -> {
+      stopOneMemberAndRebootTheOthers();
+      world.network().dropIf(it -> it.body() instanceof Envelope || it.body() instanceof ShardFeed);
+      world.runFor(ofSeconds(5));
+      shards.forEach(shard -> home().fleet().override(shard, now()));
+      world.runFor(ofSeconds(3));
+      AHEAD.forEach(node -> world.machine(node).powerLoss());
+      AHEAD.forEach(node -> world.machine(node).restart());
+    });
+  }
+
+  /** The second override shows no loss, but the shard has yet to make up for the first. */
+  @Test
+  void butNotIfThatEarlierOverrideLostIt() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    stopOneMember();
+    Database lost = create("site-7-a", account, "lost");
+    write(lost, 1);
+    world.network().dropIf(it -> it.body() instanceof ShardFeed);
+    loseDisksAndOverride(AHEAD);
+    world.runFor(ofSeconds(3));
+    Stream.concat(Stream.of(BEHIND), AHEAD.stream()).forEach(it -> world.machine(it).powerLoss());
+    world.network().dropIf(_ -> false);
+
+    overrideWith(AHEAD, lost);
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), lost))).hasMessageContaining("lost");
+  }
+
   /** No node can tell this from two lost disks that had confirmed writes to that database. */
   @Test
   @ExpectedToFail("its shard has lost it")
@@ -205,7 +259,7 @@ class OverrideTest {
     Database made = create("site-7-a", account, "app");
     AHEAD.forEach(node -> world.machine(node).powerLoss());
 
-    overrideWith(rebooted, made);
+    overrideWith(List.of(rebooted, BEHIND), made);
 
     write(made, 1);
     world.machine(absent).restart();
@@ -213,7 +267,7 @@ class OverrideTest {
     write(made, 1);
   }
 
-  /** To the sequencer, this looks like a reboot with a create that the shard has never had. */
+  /** The disk looks whole, but lacks the entry that the sequencer has sighted. */
   @Test
   void ifThatRebootBroughtAnOldDiskTheDatabaseIsNotMadeAgainEmpty() {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
@@ -225,18 +279,54 @@ class OverrideTest {
     AHEAD.forEach(node -> world.machine(node).powerLoss());
     disk.restore(old);
 
-    overrideWith("site-8-a", made);
+    overrideWith(List.of("site-8-a", BEHIND), made);
 
     assertThat(world.awaitFailure(Demand.write(edge(HOME), made))).hasMessageContaining("lost");
   }
 
-  private void overrideWith(String rebooted, Database database) {
-    List.of(rebooted, BEHIND).forEach(node -> world.machine(node).restart());
+  /** No witness has seen the shard go on, so all is as if the create had come after a power cut. */
+  @Test
+  @ExpectedToFail("expected a failure")
+  void norIsItIfNoWitnessHasSeenTheCreate() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    create("site-7-a", account, "source");
+    world.runFor(ofSeconds(3));
+    world
+        .network()
+        .dropIf(it ->
+            it.body() instanceof Follow
+                || it.body() instanceof Detour
+                || it.body() instanceof SiteSummary);
+    stopOneMember();
+    Disk disk = world.machine("site-8-a").disk();
+    var old = disk.copy();
+    var branch = NewDatabases.branch("app", "", "source");
+    world.awaitFailure(NewDatabases.create(edge(HOME), account, branch));
+    Database written = world.await(home().databases().describe(account, "app")).getDatabase();
+    write(written, 1);
+    AHEAD.forEach(node -> world.machine(node).powerLoss());
+    disk.restore(old);
+    world.network().dropIf(_ -> false);
+
+    overrideWith(List.of("site-8-a", BEHIND), written);
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), written))).hasMessageContaining("lost");
+  }
+
+  private void stopOneMemberAndRebootTheOthers() {
+    world.runFor(ofSeconds(2));
+    world.machine(BEHIND).crash();
+    AHEAD.forEach(node -> world.machine(node).powerLoss());
+    AHEAD.forEach(node -> world.machine(node).restart());
+  }
+
+  private void overrideWith(List<String> started, Database database) {
+    started.forEach(node -> world.machine(node).restart());
     world.runFor(ofSeconds(10));
     int shard = database.getRoute().getShard();
     world.await(home().fleet().override(shard, now()));
     world.runFor(ofSeconds(3));
-    assertThat(fleet.reports().get(rebooted).getReplicasList())
+    assertThat(fleet.reports().get(started.getFirst()).getReplicasList())
         .as("in a new era")
         .anyMatch(it -> it.getShard() == shard && it.getTerm() >>> Integer.SIZE > 0);
   }
@@ -266,10 +356,7 @@ class OverrideTest {
 
   private void assertACreateOutlastsAnOverrideAfter(Runnable fault) {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
-    List<Integer> shards =
-        fleet.reports().get(BEHIND).getReplicasList().stream()
-            .map(ReplicaStatus::getShard)
-            .toList();
+    List<Integer> shards = shardsOfThirdRegion();
     Predicate<String> isMember = node -> node.equals(BEHIND) || AHEAD.contains(node);
     world
         .network()
@@ -291,7 +378,9 @@ class OverrideTest {
     world.network().dropIf(_ -> false);
     world.runFor(ofSeconds(10));
 
-    assertThat(fleet.reports().get(BEHIND).getReplicasList())
+    assertThat(
+            Stream.concat(Stream.of(BEHIND), AHEAD.stream()).filter(it -> world.machine(it).isUp()))
+        .flatMap(node -> fleet.reports().get(node).getReplicasList())
         .as("in a new era")
         .allMatch(it -> it.getTerm() >>> Integer.SIZE > 0);
     write(world.await(NewDatabases.create(edge(HOME), account, keyed)), 1);
@@ -514,6 +603,12 @@ class OverrideTest {
     assertThat(byDatabase(account).getWrites()).isEqualTo(writes);
   }
 
+  private List<Integer> shardsOfThirdRegion() {
+    return fleet.reports().get("site-7-a").getReplicasList().stream()
+        .map(ReplicaStatus::getShard)
+        .toList();
+  }
+
   private void stopOneMember() {
     world.runFor(ofSeconds(1));
     world.machine(BEHIND).crash();
@@ -521,10 +616,7 @@ class OverrideTest {
   }
 
   private void loseDisksAndOverride(List<String> lost) {
-    List<Integer> shards =
-        fleet.reports().get("site-7-a").getReplicasList().stream()
-            .map(ReplicaStatus::getShard)
-            .toList();
+    List<Integer> shards = shardsOfThirdRegion();
     loseDisks(lost);
     shards.forEach(shard -> world.await(home().fleet().override(shard, now())));
     world.runFor(ofSeconds(3));
@@ -541,10 +633,6 @@ class OverrideTest {
     CENTRE.forEach(node -> world.machine(node).crash());
     world.network().heal();
     world.runFor(ofSeconds(5));
-    // The heir has just restarted, so it may have handed over to the shard's home already.
-    assertThat(Stream.concat(Stream.of(BEHIND), AHEAD.stream()))
-        .flatMap(node -> fleet.reports().get(node).getStuckList())
-        .anyMatch(line -> line.contains("until a sequencer has told it what it missed"));
   }
 
   private void loseDisks(List<String> lost) {
