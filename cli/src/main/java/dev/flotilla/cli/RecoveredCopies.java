@@ -138,7 +138,7 @@ final class RecoveredCopies {
   private String keepForOperator(Deleted deleted, Path file) throws IOException {
     ObjectNode organization = ManagementClient.object().put("slug", operatorsSlug);
     unlessDone(() -> admin.at("organizations").post(organization));
-    String site = deleted.pinnedSite().orElse(null);
+    String site = deleted.pinnedSite().isPresent() ? siteNow(deleted) : null;
     if (site != null) {
       ObjectNode group = ManagementClient.object().put("name", groupAt(site)).put("location", site);
       unlessDone(() -> account(operatorsSlug).at("groups").post(group));
@@ -149,6 +149,18 @@ final class RecoveredCopies {
     }
     block(operatorsSlug, deleted);
     return operatorsSlug;
+  }
+
+  /** A region's restore gives a lost site's shards, and its pinned groups, to another site. */
+  private String siteNow(Deleted deleted) throws IOException {
+    String pinned = deleted.pinnedSite().orElseThrow();
+    Map<Integer, String> homes = new HashMap<>();
+    patiently(admin.at("status")::get)
+        .path("shards")
+        .forEach(it -> homes.put(it.path("shard").asInt(), it.path("home_site").asText()));
+    return homes.containsValue(pinned)
+        ? pinned
+        : homes.getOrDefault(deleted.database().getRoute().getShard(), pinned);
   }
 
   private static String groupAt(String site) {

@@ -7,6 +7,8 @@ import com.google.common.collect.Maps;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.blob.RealThreads;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.backup.restore.ShardLoads;
 import dev.flotilla.backup.restore.StoredEnds;
 import dev.flotilla.backup.upload.Uploaders;
@@ -223,7 +225,7 @@ public final class Node {
     Roles roles = Roles.start(context, services());
     roles.describeWith(this::describeRefusedPeers);
     roles.describeWith(sqlite::describe);
-    ThreadFactory threads = Thread.ofPlatform().name("backup-", 1).daemon().factory();
+    Threads threads = new RealThreads();
     roles
         .replicas()
         .ifPresent(it ->

@@ -96,7 +96,7 @@ public final class Roles {
     return Optional.ofNullable(control);
   }
 
-  Optional<Host> host() {
+  public Optional<Host> host() {
     return Optional.ofNullable(host);
   }
 
@@ -105,7 +105,7 @@ public final class Roles {
   }
 
   /** Lets something other than a role add to the node's status. */
-  void describeWith(Consumer<NodeStatus.Builder> describer) {
+  public void describeWith(Consumer<NodeStatus.Builder> describer) {
     describers.add(describer);
   }
 

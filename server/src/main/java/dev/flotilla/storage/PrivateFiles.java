@@ -1,7 +1,6 @@
 package dev.flotilla.storage;
 
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
-import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
@@ -18,7 +17,11 @@ public final class PrivateFiles {
   public static void write(Path file, byte[] content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
     Path draft = Files.createTempFile(folder, ".draft", ""); // Its mode is 600.
-    Files.write(draft, content, WRITE, SYNC);
+    // Not SYNC: the content is written in pieces of 8 KiB, and each would wait for the disk.
+    Files.write(draft, content, WRITE);
+    try (FileChannel channel = FileChannel.open(draft, WRITE)) {
+      channel.force(true);
+    }
     Files.move(draft, file, ATOMIC_MOVE);
     syncFolder(folder);
   }

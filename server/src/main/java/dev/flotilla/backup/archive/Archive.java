@@ -190,7 +190,7 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
     if (!snapshots.contains(snapshot)) {
       throw Code.NOT_FOUND.because("the backup of " + title + " has just lost a snapshot");
     }
-    return new Chain.Listing(this, marks, snapshots, segmentsAfter(snapshot).toList());
+    return new Chain.Listing(this, marks, snapshots, segmentsFrom(snapshot));
   }
 
   /** The same from the newest snapshot, or from the start if there is none. */
@@ -198,7 +198,12 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
     List<Point> marks = points(MARKS);
     List<Point> snapshots = snapshots();
     Point newest = snapshots.isEmpty() ? Point.START : snapshots.getLast();
-    return new Chain.Listing(this, marks, snapshots, segmentsAfter(newest).toList());
+    return new Chain.Listing(this, marks, snapshots, segmentsFrom(newest));
+  }
+
+  /** One that ends at the snapshot's own entry adds nothing but its later time. */
+  private List<Segment> segmentsFrom(Point snapshot) {
+    return store.list(root + LOG, snapshot.name()).map(Segment::of).toList();
   }
 
   public Stream<Segment> segmentsAfter(Point point) {

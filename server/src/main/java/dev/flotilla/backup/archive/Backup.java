@@ -1,12 +1,18 @@
 package dev.flotilla.backup.archive;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.backup.blob.BlobStore;
+import dev.flotilla.backup.blob.PatientStore;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Release;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 
 /**
  * One fleet's backup: an {@link Archive} of its catalog, and one of each shard.
@@ -31,6 +37,23 @@ public record Backup(
 
   public Backup writtenAt(IntSupplier fleetsLevel) {
     return new Backup(store, regions, fleet, retention, fleetsLevel);
+  }
+
+  /** The same, for one long job that reads it. See {@link PatientStore}. */
+  public Backup patient(Threads threads) {
+    return new Backup(
+        PatientStore.of(store, threads),
+        new TreeMap<>(Maps.transformValues(regions, it -> PatientStore.of(it, threads))),
+        fleet,
+        retention,
+        level);
+  }
+
+  /** See {@link BlobStore#warning}. */
+  public List<String> warnings() {
+    return Stream.concat(Stream.of(store), regions.values().stream())
+        .flatMap(it -> it.warning().stream())
+        .toList();
   }
 
   public Archive catalog() {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.backup.blob.FolderStore;
 import dev.flotilla.backup.blob.MountPoint;
+import dev.flotilla.backup.blob.RealThreads;
 import dev.flotilla.backup.blob.S3Bucket;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,7 +61,7 @@ public record BackupSettings(
 
   /** The backup of the fleet with this id, to be read. Several fleets can share a place. */
   public Backup open(String fleet) {
-    return open(fleet, (root, _) -> new FolderStore(root, null));
+    return open(fleet, (root, _) -> new FolderStore(root, null)).patient(new RealThreads());
   }
 
   /** {@code inFolder} also gets a suffix that tells the places apart. */

@@ -2,14 +2,13 @@ package dev.flotilla.backup.archive;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.flotilla.runtime.Failure;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Loop;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
 
 /** Lets a thread that may block do a step on the node's loop, and wait for it. */
-public record LoopCalls(Loop loop) {
+public record LoopCalls(Loop loop, Threads threads) {
   public <T> T get(Supplier<T> step) {
     return await(() -> completedFuture(step.get()));
   }
@@ -24,10 +23,6 @@ public record LoopCalls(Loop loop) {
 
   /** Waits for the future that the step gives, too. */
   public <T> T await(Supplier<CompletableFuture<T>> step) {
-    try {
-      return CompletableFuture.supplyAsync(step, loop).thenCompose(result -> result).join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof Failure failure ? failure : e;
-    }
+    return threads.await(CompletableFuture.supplyAsync(step, loop).thenCompose(result -> result));
   }
 }

@@ -1,6 +1,7 @@
 package dev.flotilla.backup.blob;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -21,6 +22,21 @@ public interface BlobStore {
   /** The objects whose names come after {@code after}, in order. */
   Stream<Listed> list(String folder, String after);
 
+  /** The objects whose names start so, in order. */
+  default Stream<Listed> listStartingWith(String folder, String start) {
+    return list(folder, start).takeWhile(it -> it.name().startsWith(start));
+  }
+
   /** An object that does not exist is passed over. */
   void delete(String folder, List<String> names);
+
+  /** A bucket bills each request, and refuses some for a while. */
+  default boolean isBucket() {
+    return false;
+  }
+
+  /** What an operator must change in the store, though it takes the backup. */
+  default Optional<String> warning() {
+    return Optional.empty();
+  }
 }

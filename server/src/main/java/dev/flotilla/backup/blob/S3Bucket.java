@@ -13,12 +13,15 @@ import org.jspecify.annotations.Nullable;
  * A place in an S3-compatible store.
  *
  * @param endpoint absent for Amazon's own
+ * @param pathStyle whether a request names the bucket in its path, and not in its host. If absent,
+ *     it does wherever there is an endpoint.
  */
 public record S3Bucket(
     @JsonProperty(value = "bucket", required = true) String name,
     String prefix,
     String region,
     @Nullable URI endpoint,
+    @Nullable Boolean pathStyle,
     @JsonProperty(required = true) String accessKeyId,
     @JsonProperty(required = true) String secretAccessKey) {
 

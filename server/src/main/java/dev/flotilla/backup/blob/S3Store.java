@@ -3,13 +3,17 @@ package dev.flotilla.backup.blob;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.base.Strings.isNullOrEmpty;
 import static com.google.common.util.concurrent.Futures.getUnchecked;
+import static java.net.HttpURLConnection.HTTP_INTERNAL_ERROR;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.flotilla.runtime.Failure.Code;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.URI;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,7 +24,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
@@ -34,9 +40,13 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectVersion;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -50,10 +60,19 @@ public final class S3Store implements BlobStore {
   /** A put may take that long, and as much more as its bytes need at this rate. */
   private static final int SLOWEST_BYTES_PER_MILLI = 128;
 
+  private static final int DELETES_AT_ONCE = 8;
+
   private final IntFunction<Duration> putTime;
   private final S3Client client;
   private final String bucket;
   private final String prefix;
+  private final @Nullable URI endpoint;
+
+  /** A delete has left a marker, and the object's data behind it. */
+  private volatile boolean keepsVersions;
+
+  /** Why the last versions could not be deleted, or empty. */
+  private volatile String versionsProblem = "";
 
   public S3Store(S3Bucket settings) {
     this(settings, bytes -> SILENCE.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI));
@@ -63,16 +82,21 @@ public final class S3Store implements BlobStore {
     this.putTime = putTime;
     this.bucket = settings.name();
     this.prefix = settings.prefix().isEmpty() ? "" : settings.prefix() + "/";
+    this.endpoint = settings.endpoint();
+    var http = UrlConnectionHttpClient.builder().socketTimeout(SILENCE);
+    if (endpoint == null || "https".equals(endpoint.getScheme())) {
+      http.tlsTrustManagersProvider(BucketTrust::managers);
+    }
     this.client =
         S3Client.builder()
-            .httpClientBuilder(UrlConnectionHttpClient.builder().socketTimeout(SILENCE))
+            .httpClientBuilder(http)
             .defaultsMode(DefaultsMode.STANDARD)
             .region(Region.of(settings.region()))
             .credentialsProvider(
                 StaticCredentialsProvider.create(
                     AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())))
             .endpointOverride(settings.endpoint())
-            .forcePathStyle(settings.endpoint() != null)
+            .forcePathStyle(requireNonNullElse(settings.pathStyle(), endpoint != null))
             // Each object has a checksum of its own, and many stores refuse the SDK's.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
@@ -142,20 +166,39 @@ public final class S3Store implements BlobStore {
 
   @Override
   public Stream<Listed> list(String folder, String after) {
-    String start = key(folder, "");
+    return list(folder, "", after);
+  }
+
+  @Override
+  public Stream<Listed> listStartingWith(String folder, String start) {
+    return list(folder, start, start);
+  }
+
+  private Stream<Listed> list(String folder, String start, String after) {
+    String path = key(folder, "");
     Iterator<ListObjectsV2Response> pages =
         client
             .listObjectsV2Paginator(
-                list -> list.bucket(bucket).prefix(start).startAfter(start + after))
+                list -> list.bucket(bucket).prefix(path + start).startAfter(path + after))
             .iterator();
     List<Listed> all = new ArrayList<>();
     while (pages.hasNext()) {
-      all.addAll(call(start, () -> listed(start, pages.next())));
+      all.addAll(call(path, () -> listed(path, next(pages))));
     }
     // Not every store keeps S3's order.
     return all.stream()
         .filter(it -> it.name().compareTo(after) > 0)
         .sorted(Comparator.comparing(Listed::name));
+  }
+
+  /** A store that takes a list for the read of an object has found a bucket's name before ours. */
+  private ListObjectsV2Response next(Iterator<ListObjectsV2Response> pages) {
+    try {
+      return pages.next();
+    } catch (NoSuchKeyException e) {
+      throw new IllegalStateException(
+          "its endpoint %s names a bucket; give the store's own address".formatted(endpoint), e);
+    }
   }
 
   private static List<Listed> listed(String start, ListObjectsV2Response page) {
@@ -174,10 +217,79 @@ public final class S3Store implements BlobStore {
   /** One request for each, because stores disagree on the checksum that a batch must carry. */
   @Override
   public void delete(String folder, List<String> names) {
-    for (String name : names) {
-      String key = key(folder, name);
-      call(key, () -> client.deleteObject(delete -> delete.bucket(bucket).key(key)));
+    names.stream()
+        .gather(Gatherers.mapConcurrent(DELETES_AT_ONCE, name -> delete(key(folder, name))))
+        .forEach(_ -> {});
+  }
+
+  /**
+   * A bucket with versions would keep the data beyond the retention, and each later list would have
+   * to pass the marker. So there the versions themselves go, unless the bucket refuses that.
+   */
+  private boolean delete(String key) {
+    if (keepsVersions && versionsProblem.isEmpty() && deleteVersions(key)) {
+      return true;
     }
+    if (!call(key, () -> deleteOne(key, null))) {
+      return true;
+    }
+    keepsVersions = true;
+    return deleteVersions(key);
+  }
+
+  /** Markers go last, or an object would come back for a moment. */
+  private boolean deleteVersions(String key) {
+    return call(
+        key,
+        () -> {
+          try {
+            var found = client.listObjectVersions(list -> list.bucket(bucket).prefix(key));
+            Stream.concat(
+                    found.versions().stream()
+                        .filter(it -> it.key().equals(key))
+                        .map(ObjectVersion::versionId),
+                    found.deleteMarkers().stream()
+                        .filter(it -> it.key().equals(key))
+                        .map(DeleteMarkerEntry::versionId))
+                .forEachOrdered(version -> deleteOne(key, version));
+            versionsProblem = "";
+            return true;
+          } catch (S3Exception e) {
+            if (e.isThrottlingException() || e.statusCode() == HTTP_INTERNAL_ERROR) {
+              throw e;
+            }
+            versionsProblem = String.valueOf(e.getMessage());
+            return false;
+          }
+        });
+  }
+
+  /** Whether it was a marker that came or went. Some stores give 404 for an absent object. */
+  private boolean deleteOne(String key, @Nullable String version) {
+    try {
+      return Boolean.TRUE.equals(
+          client.deleteObject(it -> it.bucket(bucket).key(key).versionId(version)).deleteMarker());
+    } catch (S3Exception e) {
+      if (e.statusCode() != HTTP_NOT_FOUND || e instanceof NoSuchBucketException) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public boolean isBucket() {
+    return true;
+  }
+
+  @Override
+  public Optional<String> warning() {
+    return Optional.of(versionsProblem)
+        .filter(problem -> !problem.isEmpty())
+        .map(problem ->
+            ("the backup bucket %s keeps the versions of deleted objects, and with them deleted"
+                    + " data; let the keys list and delete versions: %s")
+                .formatted(bucket, problem));
   }
 
   private String key(String folder, String name) {

@@ -4,13 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.collect.Maps;
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.ShardReplay;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
@@ -75,11 +75,11 @@ final class EarlierStays {
   }
 
   /** Gives the sources that are still up the promised time to upload what they had by now. */
-  void awaitSources(List<Database> moves, long nowMillis) {
+  void awaitSources(List<Database> moves, long nowMillis, Threads threads) {
     Set<Integer> behind = new HashSet<>();
     moves.forEach(move -> behind.add(move.getRoute().getShard()));
     for (long polls = Chain.MAX_LAG.dividedBy(POLL); polls > 0 && !behind.isEmpty(); polls--) {
-      Uninterruptibles.sleepUninterruptibly(POLL);
+      threads.sleep(POLL);
       behind.removeIf(shard ->
           backup
               .shard(shard)

@@ -1,7 +1,6 @@
 package dev.flotilla.backup.restore;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
@@ -9,6 +8,7 @@ import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ReplacedShards;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
@@ -67,10 +67,11 @@ final class ShardLoad {
   private final Loading.Builder progress = Loading.newBuilder();
   private long index;
 
-  ShardLoad(NodeContext context, LoadBackup order, Restoration target, Path tempDir) {
+  ShardLoad(
+      NodeContext context, LoadBackup order, Restoration target, Threads threads, Path tempDir) {
     this.tempDir = tempDir;
     this.context = context;
-    this.onLoop = new LoopCalls(context.loop());
+    this.onLoop = new LoopCalls(context.loop(), threads);
     this.shard = order.getShard();
     this.order = order;
     this.target = target;
@@ -128,13 +129,13 @@ final class ShardLoad {
   }
 
   /** No earlier fleet's backup, and no empty shard, may stand in for one that is out of reach. */
-  private static void checkIsThere(Backup backup) {
+  private void checkIsThere(Backup backup) {
     for (int second = 0; !backup.isInReach(); second++) {
       if (second == BEGINNING_SECONDS) {
         throw Code.NOT_FOUND.because(
             "the backup of fleet " + backup.fleet() + " is empty or out of reach");
       }
-      Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+      onLoop.threads().sleep(Duration.ofSeconds(1));
     }
   }
 
@@ -240,7 +241,7 @@ final class ShardLoad {
       var stays =
           new EarlierStays(
               origin.backup().get(), tempDir, chain.completeMillis(), this::repeatMove);
-      stays.awaitSources(moves, context.loop().wallMillis());
+      stays.awaitSources(moves, context.loop().wallMillis(), onLoop.threads());
       stays.find(moves);
     }
     append(catchUp.commands().stream().map(Command::toByteString));

@@ -3,6 +3,7 @@ package dev.flotilla.backup.restore;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.raft.Replicas;
@@ -17,7 +18,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +31,7 @@ public final class ShardLoads {
   private final NodeContext context;
   private final Replicas replicas;
   private final List<ShardLoad.Origin> origins = new ArrayList<>();
-  private final ThreadFactory threads;
+  private final Threads threads;
   private final Path tempDir;
   private final Map<Integer, Running> running = new HashMap<>();
 
@@ -40,14 +40,14 @@ public final class ShardLoads {
       Replicas replicas,
       @Nullable Backup own,
       @Nullable Ancestor ancestor,
-      ThreadFactory threads,
+      Threads threads,
       Path tempDir) {
     this.tempDir = tempDir;
     this.context = context;
     this.replicas = replicas;
     this.threads = threads;
     if (own != null) {
-      origins.add(new ShardLoad.Origin(() -> own, CatalogCut.NONE));
+      origins.add(new ShardLoad.Origin(() -> own.patient(threads), CatalogCut.NONE));
     }
     addOrigins(ancestor);
   }
@@ -87,11 +87,7 @@ public final class ShardLoads {
     int shard = order.getShard();
     Restoration target = replicas.restore(shard);
     LOG.warn("Loading shard {} from its backup", shard);
-    ShardLoad load = new ShardLoad(context, order, target, tempDir);
-    return new Running(
-        target,
-        load,
-        CompletableFuture.runAsync(
-            () -> load.run(origins), task -> threads.newThread(task).start()));
+    ShardLoad load = new ShardLoad(context, order, target, threads, tempDir);
+    return new Running(target, load, CompletableFuture.runAsync(() -> load.run(origins), threads));
   }
 }

@@ -1,13 +1,12 @@
 package dev.flotilla.backup.restore;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import com.google.common.collect.Maps;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
@@ -26,8 +25,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
 
 /** Reads from the store how far logs are backed up, for when they have no leader that knows. */
@@ -52,16 +49,18 @@ public final class StoredEnds {
   private record WholeReading(CompletableFuture<LogEnds> ends, long askedNanos) {}
 
   private final Backup backup;
+  private final Threads threads;
   private final Executor readers;
   private final Executor wholeReaders;
   private final Map<EndsQuery, WholeReading> wholeReadings = new HashMap<>();
   private final Map<Integer, LogEnd> known = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> readings = new HashMap<>();
 
-  public StoredEnds(Backup backup, ThreadFactory threads) {
+  public StoredEnds(Backup backup, Threads threads) {
+    this.threads = threads;
     this.backup = backup;
-    this.readers = Executors.newFixedThreadPool(READERS, threads);
-    this.wholeReaders = Executors.newFixedThreadPool(WHOLE_READERS, threads);
+    this.readers = threads.atMost(READERS);
+    this.wholeReaders = threads.atMost(WHOLE_READERS);
   }
 
   public void start(NodeContext context) {
@@ -127,7 +126,12 @@ public final class StoredEnds {
 
   /** Empty if the log gets no new object for a while. */
   private CompletableFuture<String> problemIfAdvancing(int log) {
-    Executor later = CompletableFuture.delayedExecutor(SILENCE.toMillis(), MILLISECONDS, readers);
+    Executor later =
+        task ->
+            threads.execute(() -> {
+              threads.sleep(SILENCE);
+              readers.execute(task);
+            });
     return CompletableFuture.supplyAsync(() -> points(log), readers)
         .thenApplyAsync(
             before ->
@@ -169,7 +173,7 @@ public final class StoredEnds {
 
   private LogEnd read(int log, boolean whole) {
     try {
-      Archive archive = backup.log(log);
+      Archive archive = (whole ? backup.patient(threads) : backup).log(log);
       Chain chain = archive.latest();
       if (!archive.isWhole(chain.snapshot())) {
         throw Code.NOT_FOUND.because("the last snapshot of " + archive.title() + " lacks a part");

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
@@ -132,14 +133,15 @@ final class FastLane {
    * The requests overlap, but a shard adds nothing until it has found the catalog to be its own.
    */
   private void put(Footing from, Segment segment, List<ByteString> entries, Executor threads) {
+    Threads waits = calls.onLoop().threads();
     var isJoined = CompletableFuture.supplyAsync(from.isThere()::getAsBoolean, threads);
     var isOwn =
         CompletableFuture.runAsync(() -> checkCatalogIsOwn.accept(entries, segment.end()), threads);
     calls.confirmLeadership();
-    source.catalog().ifPresent(_ -> isOwn.join());
+    source.catalog().ifPresent(_ -> waits.await(isOwn));
     archive.put(segment, calls.termIdAt(segment.end().position()).orElseThrow(), entries);
-    isOwn.join();
-    if (!isJoined.join()) {
+    waits.await(isOwn);
+    if (!waits.await(isJoined)) {
       close();
       throw Code.UNAVAILABLE.because("the store has lost objects of it");
     }

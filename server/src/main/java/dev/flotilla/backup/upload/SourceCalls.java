@@ -1,6 +1,5 @@
 package dev.flotilla.backup.upload;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
@@ -43,7 +42,7 @@ record SourceCalls(BackedUpLog source, LoopCalls onLoop) {
   void confirmLeadership() {
     BooleanSupplier confirmation = get(source::confirmation);
     while (!get(confirmation::getAsBoolean)) {
-      Uninterruptibles.sleepUninterruptibly(POLL);
+      onLoop.threads().sleep(POLL);
     }
   }
 }

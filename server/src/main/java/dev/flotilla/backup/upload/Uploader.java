@@ -3,7 +3,6 @@ package dev.flotilla.backup.upload;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
@@ -13,6 +12,7 @@ import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.TermHistory;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
@@ -26,7 +26,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -93,7 +92,7 @@ final class Uploader {
   private final FastLane fastLane;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
-  private final Executor noteThreads;
+  private final Threads threads;
   private final long startedNanos;
 
   /** The last entry in the store, or null if the store must be asked. */
@@ -114,6 +113,7 @@ final class Uploader {
   private long reviewedNanos;
   private Duration reviewPeriod = REVIEW;
   private long expiryMillis = Long.MAX_VALUE;
+  private CompletableFuture<Void> expiry = completedFuture(null);
 
   /** A snapshot that nothing in the archive comes before. */
   private @Nullable Point oldestObject;
@@ -141,18 +141,17 @@ final class Uploader {
 
   private long storedIndex;
   private volatile boolean wasHurried;
-  private final Semaphore hurried = new Semaphore(0);
+  private volatile CompletableFuture<Void> hurried = new CompletableFuture<>();
   private final AtomicLong steps = new AtomicLong();
   private volatile long lastFailedStep;
 
   Uploader(
       BackedUpLog source,
       Backup backup,
-      Loop loop,
+      LoopCalls onLoop,
       Executor snapshotThreads,
-      Executor expiryThread,
-      Executor noteThreads) {
-    this.noteThreads = noteThreads;
+      Executor expiryThread) {
+    this.threads = onLoop.threads();
 
     this.source = source;
     this.backup = backup;
@@ -160,8 +159,8 @@ final class Uploader {
     this.catalog = backup.catalog();
     this.feedCheck = new FeedCheck(catalog);
     this.retention = backup.retention();
-    this.loop = loop;
-    this.onLoop = new LoopCalls(loop);
+    this.loop = onLoop.loop();
+    this.onLoop = onLoop;
     this.calls = new SourceCalls(source, onLoop);
     this.fastLane = new FastLane(archive, calls, this::checkCatalogIsOwn);
     this.snapshotThreads = snapshotThreads;
@@ -187,7 +186,7 @@ final class Uploader {
   BooleanSupplier hurry(long index, Executor threads) {
     wasHurried = true;
     long earlierSteps = steps.get();
-    hurried.release();
+    hurried.complete(null);
     return new BooleanSupplier() {
       private Optional<CompletableFuture<Void>> upload = Optional.empty();
 
@@ -213,8 +212,8 @@ final class Uploader {
 
   /** Sleeps between steps, unless it is hurried. */
   void pause(Duration length) {
-    var _ = Uninterruptibles.tryAcquireUninterruptibly(hurried, length);
-    var _ = hurried.drainPermits();
+    threads.waitFor(hurried, length);
+    hurried = new CompletableFuture<>();
   }
 
   boolean hasStored(long index) {
@@ -251,7 +250,7 @@ final class Uploader {
 
   private void awaitClock() {
     while (!source.isClockChecked() && !isOver(CLOCK_PATIENCE, startedNanos)) {
-      Uninterruptibles.sleepUninterruptibly(SourceCalls.POLL);
+      threads.sleep(SourceCalls.POLL);
     }
   }
 
@@ -534,7 +533,7 @@ final class Uploader {
       isNoteTried = true;
       notedNanos = loop.nanoTime();
       Point point = new Point(due, from.point().timeMillis());
-      noting = CompletableFuture.runAsync(() -> notePlace(point), noteThreads);
+      noting = CompletableFuture.runAsync(() -> notePlace(point), threads);
     }
   }
 
@@ -551,9 +550,14 @@ final class Uploader {
 
   /** It goes on trying until the next review, since the store's clock may not agree yet. */
   private void expireIfDue() {
-    if (source.nowMillis() >= expiryMillis) {
+    if (source.nowMillis() >= expiryMillis && expiry.isDone()) {
       expiryMillis = source.nowMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
-      expiryThread.execute(() -> expire(() -> archive.expire(source.nowMillis(), retention)));
+      expiry = new CompletableFuture<>();
+      CompletableFuture<Void> end = expiry;
+      expiryThread.execute(() -> {
+        expire(() -> archive.expire(source.nowMillis(), retention));
+        end.complete(null);
+      });
     }
   }
 

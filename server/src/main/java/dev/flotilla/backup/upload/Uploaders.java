@@ -1,9 +1,9 @@
 package dev.flotilla.backup.upload;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.Host;
@@ -16,13 +16,11 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,20 +40,20 @@ public final class Uploaders {
 
   private final NodeContext context;
   private final Backup backup;
-  private final ThreadFactory threads;
+  private final Threads threads;
   private final Executor snapshotThreads;
   private final Executor expiryThread;
-  private final Executor sideThreads;
+  private final LoopCalls onLoop;
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
-  private final Map<BackedUpLog, Running> running = new ConcurrentHashMap<>();
+  private final Map<BackedUpLog, Running> running = new LinkedHashMap<>();
 
-  public Uploaders(NodeContext context, Backup backup, ThreadFactory threads) {
+  public Uploaders(NodeContext context, Backup backup, Threads threads) {
     this.context = context;
     this.backup = backup;
     this.threads = threads;
-    this.snapshotThreads = Executors.newFixedThreadPool(SNAPSHOTS_AT_ONCE, threads);
-    this.expiryThread = Executors.newSingleThreadExecutor(threads);
-    this.sideThreads = Executors.newCachedThreadPool(threads);
+    this.snapshotThreads = threads.atMost(SNAPSHOTS_AT_ONCE);
+    this.expiryThread = threads.atMost(1);
+    this.onLoop = new LoopCalls(context.loop(), threads);
   }
 
   /** Call it before any of the replicas can have led. */
@@ -64,8 +62,7 @@ public final class Uploaders {
     CommitClock clock = host.commitClock();
     replicas.keepLogsUntilReleased();
     repeat(MARKER_PERIOD, () -> stopIfReplaced(replicas));
-    RemoteCatalog catalog =
-        new RemoteCatalog(new LoopCalls(context.loop()), new RoutingClient(context));
+    RemoteCatalog catalog = new RemoteCatalog(onLoop, new RoutingClient(context));
     CatalogWatch watch = new CatalogWatch(backup.catalog(), catalog);
     if (backup.regions().containsKey(context.self().region())) {
       repeat(CatalogWatch.PERIOD, watch::step);
@@ -77,7 +74,7 @@ public final class Uploaders {
     repeat(
         CatalogTail.PERIOD,
         () -> {
-          if (running.keySet().stream().anyMatch(Uploaders::watchesCatalog)) {
+          if (onLoop.get(() -> running.keySet().stream().anyMatch(Uploaders::watchesCatalog))) {
             tail.step();
           }
         });
@@ -87,21 +84,19 @@ public final class Uploaders {
   private void stopIfReplaced(Replicas replicas) {
     try {
       Map<Integer, Integer> eras = backup.replacedIn(context.self().region()).eras();
-      new LoopCalls(context.loop()).run(() -> eras.forEach(replicas::enterEra));
+      onLoop.run(() -> eras.forEach(replicas::enterEra));
     } catch (Failure failure) {
       LOG.debug("The markers of restores cannot be read now: {}", failure.getMessage());
     }
   }
 
   private void repeat(Duration pause, Runnable step) {
-    threads
-        .newThread(() -> {
-          while (true) {
-            Uninterruptibles.sleepUninterruptibly(pause);
-            step.run();
-          }
-        })
-        .start();
+    threads.execute(() -> {
+      while (true) {
+        threads.sleep(pause);
+        step.run();
+      }
+    });
   }
 
   /** A few hosts are enough, and the first shards' leaders are a few that are up. */
@@ -111,13 +106,11 @@ public final class Uploaders {
 
   public void addCatalog(Control control) {
     // A standby must know the place too, or it would take an unmounted disk for a new one.
-    threads
-        .newThread(() -> {
-          while (!backup.isInReach() || !backup.regionsAnswer()) {
-            Uninterruptibles.sleepUninterruptibly(PAUSE_AFTER_FAILURE);
-          }
-        })
-        .start();
+    threads.execute(() -> {
+      while (!backup.isInReach() || !backup.regionsAnswer()) {
+        threads.sleep(PAUSE_AFTER_FAILURE);
+      }
+    });
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
@@ -132,7 +125,7 @@ public final class Uploaders {
     for (Running it : running.values()) {
       if (it.source() instanceof CatalogSource) {
         long last = it.source().last().getIndex();
-        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(last, sideThreads))
+        return Futures.poll(context.loop(), POLL, patience, it.uploader().hurry(last, threads))
             .thenApply(_ -> it.uploader().canRestore(last));
       }
     }
@@ -145,11 +138,17 @@ public final class Uploaders {
 
   public void describe(NodeStatus.Builder status) {
     followLeadership();
+    // One that has won its election has no uploader until it has committed an entry.
+    long elected =
+        status.getReplicasList().stream().filter(it -> it.getRole().equals("leader")).count();
     status.setBackedUpAsOfMillis(
-        running.values().stream()
-            .mapToLong(it -> it.uploader().completeAsOfMillis())
-            .min()
-            .orElse(context.loop().wallMillis()));
+        elected > running.keySet().stream().filter(ShardSource.class::isInstance).count()
+            ? 0
+            : running.values().stream()
+                .mapToLong(it -> it.uploader().completeAsOfMillis())
+                .min()
+                .orElse(context.loop().wallMillis()));
+    status.addAllWarnings(backup.warnings());
     status.setBackupLagMillis(running.values().stream().mapToLong(this::lagMillis).max().orElse(0));
     running.values().stream()
         .filter(it -> lagMillis(it) > Chain.MAX_LAG.toMillis())
@@ -177,16 +176,14 @@ public final class Uploaders {
         .flatMap(Supplier::get)
         .filter(source -> !running.containsKey(source))
         .forEach(source -> {
-          Uploader uploader =
-              new Uploader(
-                  source, backup, context.loop(), snapshotThreads, expiryThread, sideThreads);
+          Uploader uploader = new Uploader(source, backup, onLoop, snapshotThreads, expiryThread);
           running.put(source, new Running(source, uploader, context.loop().nanoTime()));
-          threads.newThread(() -> run(source, uploader)).start();
+          threads.execute(() -> run(source, uploader));
         });
   }
 
   private void run(BackedUpLog source, Uploader uploader) {
-    while (running.containsKey(source)) {
+    while (onLoop.get(source::isCurrent)) {
       uploader.pause(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
     }
   }

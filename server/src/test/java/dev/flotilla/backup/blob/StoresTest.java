@@ -53,7 +53,7 @@ class StoresTest {
   }
 
   private static String placeAt(String endpoint) {
-    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), "id", "secret");
+    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), null, "id", "secret");
     return new BackupSettings(null, bucket, 60L, Map.of()).place();
   }
 
@@ -158,11 +158,75 @@ class StoresTest {
     assertThat(store.list("log", "").map(BlobStore.Listed::name)).containsExactly("a");
   }
 
+  @Test
+  void aDeleteGoesOnPastAnObjectThatGets404() {
+    List<String> deleted = new CopyOnWriteArrayList<>();
+    S3Store store =
+        bucket(exchange -> {
+          deleted.add(exchange.getRequestURI().getPath());
+          refuse(exchange, 404, "NoSuchKey");
+        });
+    store.delete("log", List.of("a", "b"));
+    assertThat(deleted).containsExactlyInAnyOrder("/backups/log/a", "/backups/log/b");
+  }
+
+  @Test
+  void aListThatIsTakenForAReadBlamesTheEndpoint() {
+    S3Store store = bucket(exchange -> refuse(exchange, 404, "NoSuchKey"));
+    assertThatThrownBy(() -> store.list("log", "")).hasMessageContaining("names a bucket");
+  }
+
+  @Test
+  void versionsThatCannotBeDeletedGiveAWarningAndStopNothing() {
+    S3Store store =
+        bucket(exchange -> {
+          if (exchange.getRequestURI().getQuery() == null) {
+            exchange.getResponseHeaders().add("x-amz-delete-marker", "true");
+            answer(exchange, "");
+          } else {
+            refuse(exchange, 403, "AccessDenied");
+          }
+        });
+    assertThat(store.warning()).isEmpty();
+    store.delete("log", List.of("a", "b"));
+    assertThat(store.warning().orElseThrow()).contains("keeps the versions");
+  }
+
+  @Test
+  void aLongJobOutlastsRefusalsOnlyOnceTheBucketHasAnswered() {
+    AtomicInteger refusals = new AtomicInteger(Integer.MAX_VALUE);
+    BlobStore store =
+        PatientStore.of(
+            bucket(exchange -> {
+              if (refusals.getAndDecrement() > 0) {
+                refuse(exchange, 503, "Unwell");
+              } else {
+                answer(exchange, "content");
+              }
+            }),
+            new RealThreads());
+    assertThatThrownBy(() -> store.get("log", "a")).hasMessageContaining("503");
+    refusals.set(0);
+    store.get("log", "a");
+
+    refusals.set(7);
+    assertThat(store.get("log", "a")).asString(UTF_8).isEqualTo("content");
+  }
+
+  private static void refuse(HttpExchange exchange, int status, String code) throws IOException {
+    try (exchange) {
+      byte[] body = "<Error><Code>%s</Code></Error>".formatted(code).getBytes(UTF_8);
+      exchange.sendResponseHeaders(status, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
   private S3Store bucket(HttpHandler handler) {
     server.createContext("/", handler);
     URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
     return new S3Store(
-        new S3Bucket("backups", "", "here", endpoint, "id", "secret"), _ -> Duration.ofSeconds(4));
+        new S3Bucket("backups", "", "here", endpoint, null, "id", "secret"),
+        _ -> Duration.ofSeconds(4));
   }
 
   private static String page(boolean isTruncated, String... names) {

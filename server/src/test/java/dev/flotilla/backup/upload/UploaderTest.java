@@ -13,9 +13,11 @@ import dev.flotilla.backup.MemoryBlobs;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.TermHistory;
+import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -47,6 +49,7 @@ class UploaderTest {
   private final Backup backup = new Backup(store, "fleet", RETENTION);
   private final Archive archive = backup.shard(1000);
   private final Clock clock = new Clock();
+  private final LoopCalls onLoop = new LoopCalls(clock, new CallingThread());
   private final FakeSource source = new FakeSource();
   private Uploader uploader = newLeader();
 
@@ -216,7 +219,7 @@ class UploaderTest {
         .catalog()
         .put(new Point(Point.position(1, 5), 0), Manifest.newBuilder().setTermId(epochId).build());
     Backup places = new Backup(store, Map.of("region", new MemoryBlobs()), "fleet", RETENTION);
-    uploader = new Uploader(source, places, clock, Runnable::run, Runnable::run, Runnable::run);
+    uploader = new Uploader(source, places, onLoop, Runnable::run, Runnable::run);
     source.watch.step();
     run(5);
     return uploader.archive;
@@ -391,7 +394,7 @@ class UploaderTest {
   @Test
   void theLogIsNotReleasedBeforeTheFirstSnapshot() {
     List<Runnable> snapshots = new ArrayList<>();
-    uploader = new Uploader(source, backup, clock, snapshots::add, Runnable::run, Runnable::run);
+    uploader = new Uploader(source, backup, onLoop, snapshots::add, Runnable::run);
     write(10);
     assertThat(source.released).isZero();
 
@@ -631,12 +634,7 @@ class UploaderTest {
     Duration retention = Duration.ofMinutes(1);
     uploader =
         new Uploader(
-            source,
-            new Backup(store, "fleet", retention),
-            clock,
-            Runnable::run,
-            Runnable::run,
-            Runnable::run);
+            source, new Backup(store, "fleet", retention), onLoop, Runnable::run, Runnable::run);
     run(1);
     write(1);
     run(60);
@@ -661,7 +659,7 @@ class UploaderTest {
   }
 
   private Uploader newLeader() {
-    return new Uploader(source, backup, clock, Runnable::run, Runnable::run, Runnable::run);
+    return new Uploader(source, backup, onLoop, Runnable::run, Runnable::run);
   }
 
   private void write(int seconds) {
@@ -687,6 +685,24 @@ class UploaderTest {
             archive.parts(snapshot).flatMap(part -> part.getValuesList().stream()),
             archive.entries(archive.chainFrom(snapshot)).map(Archive.Logged::bytes))
         .toList();
+  }
+
+  /** Runs each task at once, so nothing that is awaited can still be under way. */
+  private static final class CallingThread implements Threads {
+    @Override
+    public void execute(Runnable task) {
+      task.run();
+    }
+
+    @Override
+    public void waitFor(CompletableFuture<?> future) {
+      assertThat(future).isDone();
+    }
+
+    @Override
+    public void waitFor(CompletableFuture<?> future, Duration limit) {
+      waitFor(future);
+    }
   }
 
   /** A loop that runs its tasks at once. */

@@ -74,6 +74,18 @@ enum Check {
   DRAINED_IS_IDLE,
   /** With no fault and no load, shards soon stop moving. */
   PLACER_RESTS,
+  /** A shard's backup can be restored to every time that a leader has claimed for it. */
+  BACKUP_CLAIMS_HOLD,
+
+  /** No part of a snapshot is deleted while that snapshot is listed. */
+  NAMED_OBJECTS_STAY,
+
+  /** The backup verifies, and its snapshots and logs give the bytes that the leaders have. */
+  BACKUP_RESTORES,
+
+  /** What no restore within the retention needs is deleted. */
+  BACKUP_EXPIRES,
+
   IDENTICAL_REPLICAS;
 
   /** A check that failed. */

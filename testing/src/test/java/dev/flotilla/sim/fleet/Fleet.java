@@ -43,6 +43,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The production roles, running on every machine of a world. */
@@ -73,6 +74,7 @@ final class Fleet implements AutoCloseable {
   private final Set<String> damaged = new HashSet<>();
   private long healthySince = Life.NEVER;
   private boolean drawsClientLoops;
+  private BiConsumer<NodeContext, Roles> onStart = (_, _) -> {};
 
   Fleet(World world, Scenario scenario, Policy policy) {
     this.policy = policy;
@@ -91,6 +93,11 @@ final class Fleet implements AutoCloseable {
     boot();
   }
 
+  /** Adds to each process, once its roles have started. */
+  void onStart(BiConsumer<NodeContext, Roles> more) {
+    onStart = more;
+  }
+
   void boot() {
     double drift = scenario.clockDrift();
     world
@@ -101,6 +108,7 @@ final class Fleet implements AutoCloseable {
 
   private void start(NodeContext context) {
     Roles started = Roles.start(context, services(context));
+    onStart.accept(context, started);
     roles.put(context.name(), started);
     started.edge().ifPresent(edge -> clientLoops.put(context.name(), openClientLoops(edge)));
   }

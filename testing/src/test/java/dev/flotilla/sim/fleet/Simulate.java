@@ -48,6 +48,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--read-regions", description = "Give each seed only a run with read regions.")
   private boolean readRegions;
 
+  @Option(names = "--backups", description = "Give each seed only a run with a backup.")
+  private boolean backups;
+
   private final long startNanos = System.nanoTime();
   private long clean;
   private long failed;
@@ -65,7 +68,7 @@ public final class Simulate implements Callable<Integer> {
   public Integer call() {
     if (replay != null) {
       Logs.show(messages ? Level.TRACE : Level.DEBUG);
-      System.out.println(run(replay, setBacks, readRegions));
+      System.out.println(run(replay));
       return 0;
     }
     Logs.hide();
@@ -99,11 +102,15 @@ public final class Simulate implements Callable<Integer> {
     return summary;
   }
 
+  private Summary run(long seed) {
+    return backups ? Simulation.runWithBackup(seed) : run(seed, setBacks, readRegions);
+  }
+
   private void work(AtomicLong next) {
     for (long seed; !hasEnough() && (seed = next.getAndIncrement()) < from + seeds; ) {
       try {
         if (!reshaping || Simulation.reshapes(seed)) {
-          onClean(run(seed, setBacks, readRegions));
+          onClean(run(seed));
         }
       } catch (RuntimeException | Error thrown) {
         onFailed(seed, thrown);

@@ -62,6 +62,44 @@ final class Simulation implements AutoCloseable {
     return run(seed, Scenario.drawWithReadRegions(new SplittableRandom(~seed)));
   }
 
+  /**
+   * The same, on a fleet whose backup has faults too. It ends with the loss of every host's disk.
+   * The checks compare dates, so no clock jumps.
+   */
+  static Summary runWithBackup(long seed) {
+    Scenario scenario = scenario(seed);
+    scenario.faults().remove(Fault.CLOCK_JUMP);
+    scenario.faults().add(Fault.PLANNED_RESTART);
+    try (Simulation simulation = new Simulation(seed, scenario);
+        FleetBackup backup = FleetBackup.draw(simulation.fleet)) {
+      return simulation.runWith(backup);
+    }
+  }
+
+  private Summary runWith(FleetBackup backup) {
+    LOG.debug("{}, {}", scenario, reshaping);
+    BackupPromises promises = new BackupPromises(fleet, backup);
+    fleet.boot();
+    fleet.awaitHealth();
+    for (int storms = scenario.isLong() ? 1 : 2; storms > 0; storms--) {
+      backup.startStorm();
+      storm();
+      backup.heal();
+      recover();
+      promises.requireRestores();
+    }
+    if (random.nextBoolean()) {
+      promises.requireExpiry();
+    }
+    // A node whose disk is empty knows only the nodes of its fleet file, which lacks the new ones.
+    if (reshaping.isEmpty()) {
+      promises.loseHostsAndRestore();
+      recover();
+      promises.requireRestores();
+    }
+    return summary();
+  }
+
   private static Summary run(long seed, Scenario scenario) {
     try (Simulation simulation = new Simulation(seed, scenario)) {
       return simulation.run();
@@ -102,6 +140,10 @@ final class Simulation implements AutoCloseable {
       recover();
     }
     audit.requireLimitWorks(random.nextBoolean() ? nemesis::loseCentre : () -> {});
+    return summary();
+  }
+
+  private Summary summary() {
     return new Summary(
         world.events(),
         world.nanos(),

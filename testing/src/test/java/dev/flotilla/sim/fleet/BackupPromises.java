@@ -1,0 +1,252 @@
+package dev.flotilla.sim.fleet;
+
+import static dev.flotilla.sim.fleet.Check.BACKUP_CLAIMS_HOLD;
+import static dev.flotilla.sim.fleet.Check.BACKUP_EXPIRES;
+import static dev.flotilla.sim.fleet.Check.BACKUP_RESTORES;
+import static dev.flotilla.sim.fleet.Check.NAMED_OBJECTS_STAY;
+import static dev.flotilla.sim.fleet.Check.PROGRESS;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.PlacedSnapshot;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.ShardReplay;
+import dev.flotilla.backup.archive.Verifier;
+import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
+import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.SimBucket;
+import dev.flotilla.sim.World;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.View;
+import dev.flotilla.storage.rocks.ScratchStore;
+import dev.flotilla.wire.backup.Loading;
+import dev.flotilla.wire.status.NodeStatus;
+import dev.flotilla.wire.status.ReplicaStatus;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Holds a fleet's backup to its promises, while it is written and by restoring it. */
+final class BackupPromises {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupPromises.class);
+  private static final Duration PERIOD = Duration.ofMillis(700);
+  private static final Pattern PART = Pattern.compile("(fleet/[^/]+)/parts/.*");
+
+  /** The tags of the keys that hold pages, their history and branches, and databases' names. */
+  private static final String DATA_TAGS = "abhinpx";
+
+  private final Fleet fleet;
+  private final World world;
+  private final FleetBackup places;
+  private final Backup backup;
+
+  /** By shard, the latest time that a leader has claimed for its backup. */
+  private final Map<Integer, Long> claims = new TreeMap<>();
+
+  BackupPromises(Fleet fleet, FleetBackup places) {
+    this.fleet = fleet;
+    this.world = fleet.world();
+    this.places = places;
+    this.backup = places.stored();
+    places.places().forEach(place -> place.observeDeletes(path -> onDeleted(place, path)));
+    world.after(PERIOD, this::watchClaims);
+  }
+
+  /** Call it when the fleet is at rest. Every snapshot that leads to a leader's state must. */
+  void requireRestores() {
+    Map<Integer, ReplicaStatus> leaders = new TreeMap<>();
+    Map<Integer, View> disks = new HashMap<>();
+    fleet
+        .reports()
+        .forEach((node, report) ->
+            ledBy(report)
+                .forEach(it -> {
+                  leaders.put(it.getShard(), it);
+                  disks.put(it.getShard(), world.machine(node).disk().copy());
+                }));
+    leaders.forEach((shard, leader) -> {
+      await(PROGRESS, () -> reaches(shard, leader), "the backup of shard %s stays behind", shard);
+      if (!Shards.isLedger(shard)) {
+        backup
+            .placesOf(shard)
+            .snapshots()
+            .map(PlacedSnapshot::chain)
+            .filter(chain -> passes(chain, leader))
+            .limit(3)
+            .forEach(chain -> compare(chain, leader, disks.get(shard)));
+      }
+    });
+    awaitCatchUp();
+    for (Verifier.Report report : Verifier.verify(backup)) {
+      BACKUP_RESTORES.require(report.faults().isEmpty(), "%s", report);
+    }
+  }
+
+  /** What was written before the call must go once no restore within the retention needs it. */
+  void requireExpiry() {
+    long now = World.wallTime(world.nanos()).toEpochMilli();
+    // Requests that failed may still land, and a short retention is no longer than a review.
+    world.runFor(backup.retention().multipliedBy(5).dividedBy(4).plusSeconds(20));
+    for (int shard : claims.keySet()) {
+      Archive archive = backup.shard(shard);
+      await(
+          BACKUP_EXPIRES,
+          () ->
+              archive.snapshots().stream().filter(it -> it.timeMillis() < now).count() <= 1
+                  && !archive.hasObjectsBefore(archive.snapshots().getFirst()),
+          "shard %s keeps objects that no restore needs",
+          shard);
+    }
+  }
+
+  /** Empties every host's disk, and restores each shard as an operator would. */
+  void loseHostsAndRestore() {
+    awaitCatchUp();
+    fleet.expectTrouble();
+    List<Integer> shards = List.copyOf(claims.keySet());
+    for (Machine machine : world.machines()) {
+      if (machine.node().has(Role.HOST)) {
+        machine.crash();
+        machine.disk().wipe();
+      }
+    }
+    world.machines().stream().filter(it -> !it.isUp()).forEach(Machine::restart);
+    world.runFor(Duration.ofSeconds(5));
+    for (int shard : shards) {
+      await(PROGRESS, () -> isRestored(shard), "shard %s is not restored", shard);
+    }
+    fleet.awaitHealth();
+  }
+
+  private boolean isRestored(int shard) {
+    var edge = fleet.edge(fleet.anyEdge());
+    CompletableFuture<Loading> step =
+        edge.management().fleet().restore(shard, false, new Deadline(edge.context().loop()));
+    world.runUntil(step::isDone);
+    if (step.isCompletedExceptionally()) {
+      LOG.debug("Shard {} is not restored: {}", shard, step.exceptionNow().getMessage());
+      return false;
+    }
+    return step.resultNow().getDone();
+  }
+
+  private void awaitCatchUp() {
+    long now = World.wallTime(world.nanos()).toEpochMilli();
+    await(
+        PROGRESS,
+        () -> fleet.reports().values().stream().allMatch(it -> it.getBackedUpAsOfMillis() > now),
+        "the backup does not come up to %s",
+        now);
+  }
+
+  private void await(Check check, BooleanSupplier condition, String otherwise, Object of) {
+    long deadline = world.nanos() + Fleet.PATIENCE.toNanos();
+    while (!condition.getAsBoolean()) {
+      check.require(world.nanos() < deadline, otherwise, of);
+      world.runFor(Duration.ofMillis(250));
+    }
+  }
+
+  private boolean reaches(int shard, ReplicaStatus leader) {
+    return backup
+        .shard(shard)
+        .listFromNewest()
+        .fromNewest()
+        .map(Chain::end)
+        .filter(end -> end.term() >= leader.getTerm() && end.index() >= leader.getAppliedIndex())
+        .isPresent();
+  }
+
+  private static boolean passes(Chain chain, ReplicaStatus leader) {
+    return chain.snapshot().era() == Restoration.eraOf(leader.getTerm())
+        && chain.snapshot().index() <= leader.getAppliedIndex()
+        && chain.end().index() >= leader.getAppliedIndex();
+  }
+
+  private static void compare(Chain chain, ReplicaStatus leader, View disk) {
+    int shard = leader.getShard();
+    try (ScratchStore store = ScratchStore.in(FleetBackup.TEMPORARY)) {
+      ShardReplay replay = ShardReplay.fromSnapshotOf(chain, store, shard);
+      chain
+          .archive()
+          .entries(chain)
+          .filter(it -> it.index() <= leader.getAppliedIndex())
+          .forEachOrdered(entry -> {
+            ByteString command = Restoration.commandOf(entry.bytes());
+            if (!command.isEmpty()) {
+              replay.apply(entry.index(), command);
+            }
+          });
+      BACKUP_RESTORES.require(
+          dataIn(store, shard).equals(dataIn(disk, shard)),
+          "shard %s comes back from %s with other data than its leader had",
+          shard,
+          chain.snapshot());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static Map<ByteString, ByteString> dataIn(View store, int shard) {
+    Map<ByteString, ByteString> data = new HashMap<>();
+    try (View.Scan scan = store.scanPrefix(Space.STATE, new Key().int32(shard).bytes())) {
+      while (scan.next()) {
+        if (DATA_TAGS.indexOf(scan.key()[Integer.BYTES]) >= 0) {
+          data.put(ByteString.copyFrom(scan.key()), ByteString.copyFrom(scan.value()));
+        }
+      }
+    }
+    return data;
+  }
+
+  private void onDeleted(SimBucket place, String path) {
+    Matcher part = PART.matcher(path);
+    if (part.matches()) {
+      Archive archive = new Archive(place.objects(), part.group(1), part.group(1), () -> 0);
+      for (Point snapshot : archive.snapshots()) {
+        NAMED_OBJECTS_STAY.require(archive.isWhole(snapshot), "%s needed %s", snapshot, path);
+      }
+    }
+  }
+
+  private void watchClaims() {
+    for (NodeStatus report : fleet.reports().values()) {
+      ledBy(report)
+          .forEach(it -> claims.merge(it.getShard(), report.getBackedUpAsOfMillis(), Math::max));
+    }
+    claims.forEach((shard, claim) -> {
+      if (claim > 0) {
+        Chain.Listing listing = backup.shard(shard).listFromNewest();
+        Chain chain = listing.fromNewest().orElseThrow();
+        BACKUP_CLAIMS_HOLD.require(
+            chain.completeMillis() >= claim,
+            "the backup of shard %s reaches to %s, and a leader has claimed %s: %s",
+            shard,
+            chain.completeMillis(),
+            claim,
+            listing);
+      }
+    });
+    world.after(PERIOD, this::watchClaims);
+  }
+
+  private static List<ReplicaStatus> ledBy(NodeStatus report) {
+    return report.getReplicasList().stream().filter(it -> it.getRole().equals("leader")).toList();
+  }
+}
