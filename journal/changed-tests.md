@@ -484,3 +484,4 @@ A third tester, who wrote none of them, read these changes.
 | `api-tokens.ts` | As strict. The scope `read` is now honoured, so an unknown scope takes its place. |
 | `TrackedTransactionsTest.afterARefusalNothingRunsUntilTheRollback` | Its lone `COMMIT` became `COMMIT; INSERT`. A lone one still fails and runs nothing, but now ends the transaction, which a new test covers. |
 | `OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer` | A routing replica may now start an overridden shard, so the test drops that call too. Its assertions are the same. |
+| `api-tokens.ts` | A mint with the scope `read` was refused, and now makes a narrow token. The test refuses an unknown scope instead, and `narrow-tokens.ts` has the rest. |

@@ -2,6 +2,7 @@ import "./api/management.js";
 import "./api/strictness.js";
 import "./api/tokens.js";
 import "./api/api-tokens.js";
+import "./api/narrow-tokens.js";
 import "./api/clients.js";
 import "./api/native-libsql.js";
 import "./api/protocol.js";

@@ -61,13 +61,13 @@ describe("API tokens", () => {
     assertError(await owner.call("/databases"), 401, /revoked/);
   });
 
-  it("are refused on a taken or bad name, a scope, or past 100", async () => {
+  it("are refused on a taken or bad name, an unknown scope, or past 100", async () => {
     const owner = await cluster.newAccount();
     const send = (method: string, name: string, body?: object) =>
       call(`${cluster.edge(0)}/v1/auth/api-tokens/${name}`, { method, token: owner.token, body });
     assertError(await send("POST", "default"), 409);
     assertError(await send("POST", "Upper"), 400, /name/);
-    assertError(await send("POST", "reader", { scopes: ["read"] }), 400, /scopes/);
+    assertError(await send("POST", "reader", { scopes: ["write"] }), 400, /scopes/);
     assertError(await send("DELETE", "none"), 404);
     await times(99, async (index) => ok(await send("POST", `token-${index}`)));
     assertError(await send("POST", "more"), 403, /100 API tokens/);

@@ -682,6 +682,22 @@ paths:
       tags: [Organization]
       security: [{ api: [] }]
       parameters: [{ $ref: "#/components/parameters/token" }]
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              description: With any field but organization, the token is narrow.
+              properties:
+                organization: { type: string, description: It can only be the caller's. }
+                group: { type: string, description: It reaches only this group. That needs scopes. }
+                scopes: { $ref: "#/components/schemas/Scopes" }
+                prefix:
+                  { type: string, description: It reaches only databases whose names start so. }
+                expiration:
+                  type: string
+                  description: never, or a duration such as 2w1d30m. It ends with its minter at the latest.
+            example: { group: default, scopes: [read, "db:create"], prefix: shop-, expiration: 1d }
       responses:
         "200":
           description: Done.
@@ -695,6 +711,11 @@ paths:
                   id: { type: string }
                   created_at: { type: string, format: date-time }
                   token: { type: string }
+                  group: { type: string }
+                  scopes: { $ref: "#/components/schemas/Scopes" }
+                  prefix: { type: string }
+                  expires_at: { type: string, format: date-time }
+        "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         "409": { $ref: "#/components/responses/Conflict" }
@@ -743,6 +764,10 @@ paths:
                         name: { type: string }
                         id: { type: string }
                         created_at: { type: string, format: date-time }
+                        group: { type: string }
+                        scopes: { $ref: "#/components/schemas/Scopes" }
+                        prefix: { type: string }
+                        expires_at: { type: string, format: date-time }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Failure" }
@@ -761,7 +786,8 @@ paths:
               schema:
                 type: object
                 required: [exp]
-                properties: { exp: { type: integer, description: "Always -1, for never." } }
+                properties:
+                  { exp: { type: integer, description: "In seconds from 1970, or -1 for never." } }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
         default: { $ref: "#/components/responses/Failure" }
@@ -886,6 +912,7 @@ paths:
         - { $ref: "#/components/parameters/org" }
         - { $ref: "#/components/parameters/from" }
         - { $ref: "#/components/parameters/to" }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -900,6 +927,7 @@ paths:
                     required: [usage]
                     properties:
                       usage: { $ref: "#/components/schemas/Usage" }
+                      complete: { $ref: "#/components/schemas/Complete" }
                       from: { type: string, format: date-time }
                       to: { type: string, format: date-time }
         "401": { $ref: "#/components/responses/Unauthorized" }
@@ -935,6 +963,7 @@ paths:
               ]
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 10000 } }
         - { name: cursor, in: query, schema: { type: string } }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -948,6 +977,7 @@ paths:
                   folded:
                     description: The part of the usage that is from deleted databases which are no longer listed.
                     oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
+                  complete: { $ref: "#/components/schemas/Complete" }
                   from: { type: string, format: date-time }
                   to: { type: string, format: date-time }
                   next_cursor: { type: [string, "null"] }
@@ -978,6 +1008,7 @@ paths:
         - { $ref: "#/components/parameters/org" }
         - { name: database, in: query, schema: { type: string } }
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 200 } }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -1016,6 +1047,7 @@ paths:
         - { $ref: "#/components/parameters/group" }
         - { $ref: "#/components/parameters/from" }
         - { $ref: "#/components/parameters/to" }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -1031,6 +1063,7 @@ paths:
                     properties:
                       name: { type: string }
                       usage: { $ref: "#/components/schemas/Usage" }
+                      complete: { $ref: "#/components/schemas/Complete" }
                       from: { type: string, format: date-time }
                       to: { type: string, format: date-time }
         "400": { $ref: "#/components/responses/BadRequest" }
@@ -1265,6 +1298,7 @@ paths:
           schema: { type: integer, minimum: 1, maximum: 1000 }
           example: 100
         - { $ref: "#/components/parameters/cursor" }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -1331,6 +1365,7 @@ paths:
         - { name: group, in: query, schema: { type: string } }
         - { $ref: "#/components/parameters/limit" }
         - { $ref: "#/components/parameters/cursor" }
+        - { $ref: "#/components/parameters/prefix" }
       responses:
         "200":
           description: Done.
@@ -2333,9 +2368,35 @@ components:
                       schema_delete,
                     ]
     Token: { type: object, required: [jwt], properties: { jwt: { type: string } } }
+    Scopes:
+      type: array
+      description: read-only stands for read, and full-access for read and each scope of databases or of one group that fits the token's prefix.
+      items:
+        type: string
+        enum:
+          [
+            read,
+            "db:create",
+            "db:delete",
+            "db:configure",
+            "db:mint-token",
+            "db:rotate-creds",
+            "group:configure",
+            "group:mint-token",
+            "group:rotate-creds",
+            "group:create",
+            "group:delete",
+            "org:read",
+            read-only,
+            full-access,
+          ]
+    Complete:
+      type: boolean
+      description: Given with a prefix. It is false if the period has usage of folded databases, which have no names and are left out.
     Organization:
       type: object
-      required: [slug, name, storage_limit_bytes, history_seconds]
+      description: A narrow API token that cannot read the whole organization gets only id, slug and name.
+      required: [slug, name]
       properties:
         id: { type: integer, description: A later organization of the same slug has another. }
         slug: { type: string }

@@ -8,6 +8,7 @@ import com.google.common.base.Splitter;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -77,8 +78,20 @@ final class DbCommand {
   }
 
   @Command(name = "list", description = "List the databases.")
-  void list(@Mixin Target target) throws IOException {
-    JsonNode answer = target.account().at("databases").get();
+  void list(
+      @Option(
+              names = "--prefix",
+              paramLabel = "TEXT",
+              description = "Only those whose names start like this.")
+          @Nullable String prefix,
+      @Mixin Target target)
+      throws IOException {
+    JsonNode answer =
+        target
+            .account()
+            .at("databases")
+            .with(prefix == null ? Map.of() : Map.of("prefix", prefix))
+            .get();
     Table table = new Table().row("NAME", "GROUP", "URL");
     for (JsonNode database : answer.path("databases")) {
       table.row(text(database, "Name"), text(database, "group"), text(database, "Url"));

@@ -22,6 +22,12 @@ final class UsageCommand implements Callable<Integer> {
   private @Nullable String group;
 
   @Option(
+      names = "--prefix",
+      paramLabel = "TEXT",
+      description = "Only the databases whose names start like this.")
+  private @Nullable String prefix;
+
+  @Option(
       names = "--from",
       paramLabel = "TIME",
       description = "Count from the hour of this RFC 3339 time.")
@@ -55,9 +61,9 @@ final class UsageCommand implements Callable<Integer> {
     } else if (database != null) {
       print(get("databases", database, "usage").at("/database/usage"));
     } else if (group != null) {
-      print(get("groups", group, "usage").at("/group/usage"));
+      print(sumOf(get("groups", group, "usage").path("group")));
     } else {
-      print(get("usage").at("/organization/usage"));
+      print(sumOf(get("usage").path("organization")));
     }
     return 0;
   }
@@ -71,11 +77,19 @@ final class UsageCommand implements Callable<Integer> {
         (name, value) -> parameters.compute(name, (_, _) -> value);
     put.accept("database", path[0].equals("databases") ? null : database);
     put.accept("group", path[0].equals("groups") ? null : group);
+    put.accept("prefix", prefix);
     put.accept("from", from);
     put.accept("to", to);
     put.accept("order", top);
     put.accept("limit", limit);
     return target.account().at(path).with(parameters).get();
+  }
+
+  private static JsonNode sumOf(JsonNode answer) {
+    if (!answer.path("complete").asBoolean(true)) {
+      System.err.println("This leaves out deleted databases whose names are no longer kept.");
+    }
+    return answer.path("usage");
   }
 
   private void print(JsonNode usage) throws IOException {

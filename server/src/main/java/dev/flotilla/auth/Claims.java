@@ -1,7 +1,11 @@
 package dev.flotilla.auth;
 
+import dev.flotilla.catalog.Reaches;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.TableRules;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What a token says of its bearer. A rotation raises a generation, which voids earlier tokens. */
@@ -15,21 +19,40 @@ public sealed interface Claims {
    *
    * @param serial which of the account's API tokens this is
    */
-  record Api(long account, String slug, int ledgerShard, long serial) implements Claims {
+  record Api(long account, String slug, int ledgerShard, long serial, Powers powers)
+      implements Claims {
     private static final long NO_SERIAL = -1;
 
     /** As the token that the account was born with has them. */
     public Api(long account, String slug, int ledgerShard) {
-      this(account, slug, ledgerShard, 0);
+      this(account, slug, ledgerShard, 0, Powers.FULL);
     }
 
     /** For the operator, who acts in the account with none of its tokens. */
     public static Api ofOperator(long account, String slug, int ledgerShard) {
-      return new Api(account, slug, ledgerShard, NO_SERIAL);
+      return new Api(account, slug, ledgerShard, NO_SERIAL, Powers.FULL);
     }
 
     public boolean isTenant() {
       return serial != NO_SERIAL;
+    }
+
+    public Reach reach() {
+      return powers.reach();
+    }
+
+    /** Gives a message the reach, unless that is whole. The message is then as level 5 has it. */
+    public void narrow(Consumer<Reach> message) {
+      if (!Reaches.isWhole(reach())) {
+        message.accept(reach());
+      }
+    }
+
+    /** What a database's object is told of the caller. */
+    public Grant.Builder grant() {
+      Grant.Builder grant = Grant.newBuilder().setAccount(account);
+      narrow(grant::setReach);
+      return grant;
     }
   }
 

@@ -15,6 +15,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.TableRules;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -25,6 +26,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -111,6 +113,19 @@ public final class Tokens {
   }
 
   public String mint(Claims claims, Optional<Duration> lifetime) {
+    return mint(claims, expiry(lifetime, Powers.FULL));
+  }
+
+  /** When a token that is minted now expires, which is no later than its minter. */
+  public long expiry(Optional<Duration> lifetime, Powers minter) {
+    // Rounded up, so that a token lasts at least as long as was asked.
+    long nowSeconds = Math.ceilDiv(wallMillis.getAsLong(), 1000);
+    return Math.min(
+        minter.expiresAtSeconds(),
+        lifetime.map(time -> nowSeconds + time.toSeconds()).orElse(Powers.NEVER));
+  }
+
+  public String mint(Claims claims, long expiresAtSeconds) {
     JWTCreator.Builder jwt =
         JWT.create()
             .withKeyId(signingKeyId)
@@ -118,7 +133,7 @@ public final class Tokens {
             .withClaim("org", claims.slug());
     switch (claims) {
       case Claims.Api api ->
-          jwt.withClaim("kind", "api")
+          withKind(jwt, api.powers())
               .withClaim("ledger", api.ledgerShard())
               .withClaim("serial", api.serial());
       case Claims.ForDatabase database ->
@@ -136,12 +151,12 @@ public final class Tokens {
               .withClaim("gen", group.generation())
               .withClaim("ro", group.readOnly());
     }
-    // Rounded up, so that a token lasts at least as long as was asked.
-    lifetime.ifPresent(time ->
-        jwt.withClaim("exp", Math.ceilDiv(wallMillis.getAsLong(), 1000) + time.toSeconds()));
+    if (expiresAtSeconds != Powers.NEVER) {
+      jwt.withClaim("exp", expiresAtSeconds);
+    }
     Key key = requireNonNull(keys.get(signingKeyId));
     String token = jwt.sign(key.algorithm);
-    if (lifetime.isEmpty()
+    if (expiresAtSeconds == Powers.NEVER
         && claims instanceof Claims.ForDatabase database
         && !database.readOnly()
         && database.tableRules() == null) {
@@ -162,6 +177,35 @@ public final class Tokens {
         : jwt.withClaim("kind", kind + "-tables")
             .withClaim("all", rules.getOnAll())
             .withClaim("tables", rules.getOnTableMap());
+  }
+
+  private static JWTCreator.Builder withKind(JWTCreator.Builder jwt, Powers powers) {
+    Reach reach = powers.reach();
+    return powers.equals(Powers.FULL)
+        ? jwt.withClaim("kind", "api")
+        : jwt.withClaim("kind", "api-narrow")
+            .withClaim("scopes", powers.scopeNames())
+            .withClaim("name", reach.getGroup())
+            .withClaim("id", reach.getGroupId())
+            .withClaim("seq", reach.getGroupBorn())
+            .withClaim("prefix", reach.getPrefix());
+  }
+
+  private static Powers powers(DecodedJWT jwt) {
+    Reach reach =
+        Reach.newBuilder()
+            .setGroup(jwt.getClaim("name").asString())
+            .setGroupId(jwt.getClaim("id").asString())
+            .setGroupBorn(jwt.getClaim("seq").asLong())
+            .setPrefix(jwt.getClaim("prefix").asString())
+            .build();
+    List<String> scopes = jwt.getClaim("scopes").asList(String.class);
+    return new Powers(scopes.isEmpty() ? Set.of() : Scope.parse(scopes, reach), reach, expiry(jwt));
+  }
+
+  private static long expiry(DecodedJWT jwt) {
+    Instant expiry = jwt.getExpiresAtAsInstant();
+    return expiry == null ? Powers.NEVER : expiry.getEpochSecond();
   }
 
   private static @Nullable TableRules tableRules(DecodedJWT jwt) {
@@ -229,9 +273,7 @@ public final class Tokens {
       throw Code.UNAUTHORIZED.because(
           "the token is malformed, or was not signed by a key that this fleet still has");
     }
-    Instant expiry = jwt.getExpiresAtAsInstant();
-    return new Verified(
-        claims(jwt), expiry == null ? Long.MAX_VALUE : expiry.getEpochSecond(), key);
+    return new Verified(claims(jwt), expiry(jwt), key);
   }
 
   private static Claims claims(DecodedJWT jwt) {
@@ -239,9 +281,13 @@ public final class Tokens {
     String slug = jwt.getClaim("org").asString();
     String kind = jwt.getClaim("kind").asString();
     return switch (kind) {
-      case "api" ->
+      case "api", "api-narrow" ->
           new Claims.Api(
-              account, slug, jwt.getClaim("ledger").asInt(), jwt.getClaim("serial").asLong());
+              account,
+              slug,
+              jwt.getClaim("ledger").asInt(),
+              jwt.getClaim("serial").asLong(),
+              kind.equals("api") ? Powers.FULL : powers(jwt));
       case "db", "db-tables", "db" + KEYS_OFF ->
           new Claims.ForDatabase(
               account,

@@ -1,5 +1,6 @@
 package dev.flotilla.catalog;
 
+import com.google.common.collect.Comparators;
 import com.google.common.primitives.Bytes;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
@@ -140,8 +141,17 @@ public final class CatalogMap {
    */
   public CompletableFuture<List<Entry>> databases(
       long account, String afterName, Predicate<Database> filter, int limit) {
-    byte[] from = CatalogKeys.database(account, afterName + '\0');
-    byte[] until = Key.after(CatalogKeys.database(account, ""));
+    return databases(account, "", afterName, filter, limit);
+  }
+
+  /** The same, of the names that start with {@code prefix}. */
+  public CompletableFuture<List<Entry>> databases(
+      long account, String prefix, String afterName, Predicate<Database> filter, int limit) {
+    byte[] from = CatalogKeys.database(account, Comparators.max(prefix, afterName + '\0'));
+    byte[] until = Key.after(CatalogKeys.database(account, prefix));
+    if (Arrays.compareUnsigned(from, until) >= 0) {
+      return CompletableFuture.completedFuture(List.of());
+    }
     SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
     long tailStart = tail.firstSequence();
     Predicate<Entry> wanted =

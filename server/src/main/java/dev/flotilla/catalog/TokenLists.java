@@ -2,7 +2,12 @@ package dev.flotilla.catalog;
 
 import dev.flotilla.wire.catalog.ApiToken;
 import dev.flotilla.wire.catalog.ApiTokens;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Reads and changes an account's list of API tokens. Serials only rise, so a list that is out of
@@ -25,17 +30,35 @@ public final class TokenLists {
         && tokens.getLiveList().stream().noneMatch(token -> token.getSerial() == serial);
   }
 
-  public static ApiTokens with(ApiTokens tokens, String name, long nowMillis) {
-    ApiToken.Builder token =
-        ApiToken.newBuilder()
-            .setSerial(tokens.getMinted())
-            .setName(name)
-            .setCreatedAtMillis(nowMillis);
-    return tokens.toBuilder().addLive(token).setMinted(tokens.getMinted() + 1).build();
+  public static boolean hasExpired(ApiToken token, long nowMillis) {
+    return token.getExpiresAtSeconds() != 0 && token.getExpiresAtSeconds() <= nowMillis / 1000;
   }
 
-  public static ApiTokens without(ApiTokens tokens, ApiToken token) {
-    return tokens.toBuilder().removeLive(tokens.getLiveList().indexOf(token)).build();
+  /** Gives the token its serial. */
+  public static ApiTokens with(ApiTokens tokens, ApiToken.Builder token) {
+    return tokens.toBuilder()
+        .addLive(token.setSerial(tokens.getMinted()))
+        .setMinted(tokens.getMinted() + 1)
+        .build();
+  }
+
+  /** The tokens that are {@code chosen}, and all that narrow tokens have minted from them. */
+  public static List<ApiToken> withOffspring(ApiTokens tokens, Predicate<ApiToken> chosen) {
+    Map<Long, ApiToken> family = new LinkedHashMap<>();
+    // The list is in the order of minting, so a minter comes before its offspring.
+    for (ApiToken token : tokens.getLiveList()) {
+      if (chosen.test(token) || (token.hasMintedBy() && family.containsKey(token.getMintedBy()))) {
+        family.put(token.getSerial(), token);
+      }
+    }
+    return List.copyOf(family.values());
+  }
+
+  /** Their offspring go too. */
+  public static ApiTokens without(ApiTokens tokens, Predicate<ApiToken> revoked) {
+    List<ApiToken> live = new ArrayList<>(tokens.getLiveList());
+    live.removeAll(withOffspring(tokens, revoked));
+    return tokens.toBuilder().clearLive().addAllLive(live).build();
   }
 
   /** In a restored fleet: tokens that were made after its backup's end count as revoked. */

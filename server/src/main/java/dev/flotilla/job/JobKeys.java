@@ -23,7 +23,7 @@ public final class JobKeys {
     return HexFormat.fromHexDigitsToLong(text);
   }
 
-  static Failure notFound() {
+  public static Failure notFound() {
     return Code.NOT_FOUND.because("the job does not exist");
   }
 }

@@ -6,6 +6,7 @@ import com.google.common.base.Suppliers;
 import dev.flotilla.catalog.CatalogLog;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -18,6 +19,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.routing.ListDatabases;
@@ -86,23 +88,32 @@ final class Listings {
           if (!complete) {
             throw CatchUpRounds.tooFewSites();
           }
-          return list(query, query.getParentId().isEmpty() ? all(query) : branches(query));
+          boolean searches = !query.getParentId().isEmpty() || Reaches.hasGroup(query.getReach());
+          return list(query, searches ? search(query) : all(query));
         });
   }
 
   private Scan all(ListDatabases query) {
-    return (afterName, batch) -> map.databases(query.getAccount(), afterName, _ -> true, batch);
+    return (afterName, batch) ->
+        map.databases(
+            query.getAccount(), query.getReach().getPrefix(), afterName, _ -> true, batch);
   }
 
   /** Only the scans take turns, or a list that waits for a shard would hold up other accounts. */
-  private Scan branches(ListDatabases query) {
+  private Scan search(ListDatabases query) {
     long account = query.getAccount();
+    Reach reach = query.getReach();
     Supplier<CompletableFuture<Predicate<Database>>> filter =
-        Suppliers.memoize(() -> branchFilter(query));
+        Suppliers.memoize(() ->
+            branchFilter(query).thenApply(wanted -> wanted.and(it -> Reaches.covers(reach, it))));
     return (afterName, batch) ->
         inTurn(
             account,
-            () -> filter.get().thenCompose(it -> map.databases(account, afterName, it, batch)));
+            () ->
+                filter
+                    .get()
+                    .thenCompose(
+                        it -> map.databases(account, reach.getPrefix(), afterName, it, batch)));
   }
 
   private CompletableFuture<DatabasePage> list(ListDatabases query, Scan scan) {
@@ -156,6 +167,9 @@ final class Listings {
   /** A parent that has been deleted is known only by its id. */
   private CompletableFuture<Predicate<Database>> branchFilter(ListDatabases query) {
     String id = query.getParentId();
+    if (id.isEmpty()) {
+      return completedFuture(_ -> true);
+    }
     return map.databases(query.getAccount(), "", it -> it.getRoute().getId().equals(id), 1)
         .thenApply(found -> {
           Database parent =

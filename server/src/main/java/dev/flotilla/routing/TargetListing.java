@@ -39,6 +39,7 @@ public final class TargetListing {
     String nextName = names.higher(after);
     ListDatabases list =
         ListDatabases.newBuilder()
+            .setReach(selection.getReach())
             .setAccount(query.getAccount())
             .setAfterName(nextName == null ? after : justBefore(nextName))
             .build();

@@ -8,12 +8,14 @@ import com.auth0.jwt.JWT;
 import com.auth0.jwt.algorithms.Algorithm;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -38,7 +40,21 @@ class TokensTest {
     for (Claims claims :
         List.of(
             DATABASE,
-            new Claims.Api(7, "acme", 2, 5),
+            new Claims.Api(7, "acme", 2, 5, Powers.FULL),
+            new Claims.Api(
+                7,
+                "acme",
+                2,
+                6,
+                new Powers(
+                    Set.of(Scope.READ, Scope.DB_CREATE),
+                    Reach.newBuilder()
+                        .setGroup("eu")
+                        .setGroupId("id")
+                        .setGroupBorn(9)
+                        .setPrefix("a-")
+                        .build(),
+                    Powers.NEVER)),
             new Claims.ForGroup(7, "acme", "default", "", 1, false, null, false),
             new Claims.ForGroup(7, "acme", "default", "", 1, false, null, true),
             new Claims.ForDatabase(7, "acme", "app", ROUTE, 3, true, null, true),

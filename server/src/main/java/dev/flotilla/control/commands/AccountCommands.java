@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Generations;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.catalog.TokenLists;
 import dev.flotilla.control.placement.Pins;
 import dev.flotilla.control.placement.ShardChooser;
@@ -17,9 +18,11 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.AccountState;
+import dev.flotilla.wire.catalog.ApiToken;
 import dev.flotilla.wire.catalog.ApiTokens;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.CreateAccount;
 import dev.flotilla.wire.control.CreateGroup;
@@ -72,7 +75,10 @@ public final class AccountCommands {
             .setId(sequencer.nextSequence())
             .setSlug(slug)
             .setLedgerShard(chooser.ledger(create.getRegion()))
-            .setApiTokens(withToken(ApiTokens.getDefaultInstance(), TokenLists.DEFAULT_NAME));
+            .setApiTokens(
+                withToken(
+                    ApiTokens.getDefaultInstance(),
+                    ApiToken.newBuilder().setName(TokenLists.DEFAULT_NAME)));
     if (create.hasStorageLimitBytes()) {
       account.setStorageLimitBytes(create.getStorageLimitBytes());
     }
@@ -136,7 +142,10 @@ public final class AccountCommands {
     changeTokens(
         request,
         wanted,
-        tokens -> {
+        all -> {
+          ApiToken terms = wanted.getTerms();
+          checkFounded(wanted.getAccount(), all, terms);
+          ApiTokens tokens = withRoomFor(all, name);
           if (TokenLists.find(tokens, name).isPresent()) {
             throw Code.CONFLICT.because("an API token named " + name + " already exists");
           }
@@ -145,8 +154,33 @@ public final class AccountCommands {
             throw Code.BLOCKED.because(
                 "an organization can have " + MAX_API_TOKENS + " API tokens; revoke one first");
           }
-          return withToken(tokens, name);
+          return withToken(tokens, terms.toBuilder().setName(name));
         });
+  }
+
+  /** A token must not outlive its minter or its group, whose ends may have come just before. */
+  private void checkFounded(long account, ApiTokens tokens, ApiToken terms) {
+    if (terms.hasMintedBy() && TokenLists.isRevoked(tokens, terms.getMintedBy())) {
+      throw Code.UNAUTHORIZED.because("the API token has been revoked");
+    }
+    Reach reach = terms.getReach();
+    if (Reaches.hasGroup(reach) && groupWithin(account, reach.getGroup(), reach) == null) {
+      throw noSuchGroup(reach.getGroup());
+    }
+  }
+
+  private @Nullable Group groupWithin(long account, String name, Reach reach) {
+    Group group = accounts.group(account, name);
+    return group != null && Reaches.admits(reach, group) ? group : null;
+  }
+
+  /** An expired token goes only when it is in the way, so a clock that jumps revokes few. */
+  private ApiTokens withRoomFor(ApiTokens tokens, String name) {
+    long nowMillis = epoch.context.loop().wallMillis();
+    boolean isFull = tokens.getLiveCount() >= MAX_API_TOKENS;
+    return TokenLists.without(
+        tokens,
+        it -> TokenLists.hasExpired(it, nowMillis) && (isFull || it.getName().equals(name)));
   }
 
   public void revokeToken(AdmittedCall<Account> request, ApiTokenName revoked) {
@@ -155,13 +189,17 @@ public final class AccountCommands {
         request,
         revoked,
         tokens ->
-            TokenLists.find(tokens, name)
-                .map(token -> TokenLists.without(tokens, token))
+            TokenLists.withOffspring(
+                    tokens, it -> !revoked.hasWithin() || it.getSerial() == revoked.getWithin())
+                .stream()
+                .filter(token -> token.getName().equals(name))
+                .findFirst()
+                .map(token -> TokenLists.without(tokens, token::equals))
                 .orElseThrow(() -> Code.NOT_FOUND.because("there is no API token named " + name)));
   }
 
-  private ApiTokens withToken(ApiTokens tokens, String name) {
-    return TokenLists.with(tokens, name, epoch.context.loop().wallMillis());
+  private ApiTokens withToken(ApiTokens tokens, ApiToken.Builder token) {
+    return TokenLists.with(tokens, token.setCreatedAtMillis(epoch.context.loop().wallMillis()));
   }
 
   /** {@code change} refuses by throwing. */
@@ -225,6 +263,7 @@ public final class AccountCommands {
               .setName(name)
               .setLocation(wanted.getLocation())
               .setId(Ids.random(epoch.context.random()))
+              .setBorn(epoch.context.level().get() < Reaches.LEVEL ? 0 : sequencer.nextSequence())
               .build();
       save(request, Entry.newBuilder().setGroupCreated(group), group);
       pins.add(group);
@@ -236,7 +275,7 @@ public final class AccountCommands {
       return;
     }
     Entry latest = accounts.groupEntry(rotate.getAccount(), rotate.getName());
-    Group group = accounts.group(rotate.getAccount(), rotate.getName());
+    Group group = groupWithin(rotate.getAccount(), rotate.getName(), rotate.getReach());
     if (group == null || live(rotate.getAccount()) == null) {
       request.refuse(latest, noSuchGroup(rotate.getName()));
     } else {
@@ -265,10 +304,26 @@ public final class AccountCommands {
       request.refuse(latest, Code.CONFLICT.because("the group " + name + " still has databases"));
     } else {
       Group group = latest.getGroupCreated();
+      revokeTokensOf(request, group);
       save(request, Sequencer.replacing(latest).setGroupDeleted(group), group);
       if (!group.getLocation().isEmpty()) {
         pins.onLifted();
       }
+    }
+  }
+
+  private void revokeTokensOf(AdmittedCall<Group> request, Group group) {
+    Entry owner = requireNonNull(accounts.account(group.getAccount()));
+    Account account = owner.getAccount();
+    ApiTokens left =
+        TokenLists.without(
+            account.getApiTokens(), it -> it.getReach().getGroupId().equals(group.getId()));
+    if (!left.equals(account.getApiTokens())) {
+      var _ =
+          request.append(
+              Sequencer.replacing(owner)
+                  .setAccount(account.toBuilder().setApiTokens(left))
+                  .setShard(account.getLedgerShard()));
     }
   }
 

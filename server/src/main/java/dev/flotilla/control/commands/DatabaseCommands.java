@@ -11,6 +11,7 @@ import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Generations;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.control.placement.ShardChooser;
 import dev.flotilla.control.sequencer.AdmittedCall;
@@ -25,6 +26,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Expiry;
 import dev.flotilla.wire.catalog.Group;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.control.ChangeDatabase;
@@ -130,7 +132,7 @@ public final class DatabaseCommands {
     Group group = group(create.getAccount(), groupName);
     if (ledgerShard == null) {
       request.refuse(map.accounts().account(create.getAccount()), AccountCommands.noSuchAccount());
-    } else if (group == null) {
+    } else if (group == null || !Reaches.admits(create.getReach(), group)) {
       refuse(
           request,
           create,
@@ -199,6 +201,10 @@ public final class DatabaseCommands {
             .setCreatedAtMillis(births.millis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
+      if (group.getName().equals(create.getSourceGroup())
+          && epoch.context.level().get() >= Reaches.LEVEL) {
+        database.getSeedBuilder().setParentInGroup(true);
+      }
       long seedMillis = create.getSeed().getRevision().getTimeMillis();
       if (seedMillis > database.getCreatedAtMillis()) {
         database.getSeedBuilder().setHistoryFromMillis(seedMillis);
@@ -289,7 +295,7 @@ public final class DatabaseCommands {
           Code.CONFLICT.because(
               "this Idempotency-Key was used in an earlier organization of this name, which has"
                   + " been deleted"));
-    } else if (latest == null || latest.hasDatabaseDeleted()) {
+    } else if (latest == null || !isLiveWithin(delete.getReach(), latest)) {
       refuse.accept(noSuchDatabase(name));
     } else if (mayBeUnborn(latest)) {
       request.decideAfter(sequencer.settling(latest), () -> delete(request, delete));
@@ -360,7 +366,7 @@ public final class DatabaseCommands {
       return;
     }
     Entry latest = map.database(change.getAccount(), change.getName());
-    if (latest == null || latest.hasDatabaseDeleted()) {
+    if (latest == null || !isLiveWithin(change.getReach(), latest)) {
       request.refuse(latest, noSuchDatabase(change.getName()));
     } else if (mayBeUnborn(latest)) {
       request.decideAfter(sequencer.settling(latest), () -> change(request, change));
@@ -455,6 +461,10 @@ public final class DatabaseCommands {
     return live.hasDatabaseCreated()
         ? live
         : requireNonNull(epoch.log.entry(Changes.database(live).getRoute().getSequence()));
+  }
+
+  private static boolean isLiveWithin(Reach reach, Entry latest) {
+    return !latest.hasDatabaseDeleted() && Reaches.covers(reach, Changes.database(latest));
   }
 
   private static boolean isAbout(Entry entry, Database database) {

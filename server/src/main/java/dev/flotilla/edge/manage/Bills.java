@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -13,6 +14,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.usage.UsageRanking;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.routing.Candidates;
 import dev.flotilla.wire.routing.Lookup;
 import dev.flotilla.wire.shard.Usage;
@@ -112,7 +114,7 @@ public final class Bills {
 
   /** With an empty name, those of every database. */
   public CompletableFuture<List<SlowStatement>> slowest(
-      PeriodQuery always, String database, int limit) {
+      PeriodQuery always, Reach reach, String database, int limit) {
     SlowQuery.Builder query =
         SlowQuery.newBuilder().setAccount(always.getAccount()).setDatabase(database);
     return askShards(
@@ -122,6 +124,8 @@ public final class Bills {
         .thenApply(lists ->
             lists.stream()
                 .flatMap(list -> list.getStatementsList().stream())
+                .filter(
+                    it -> Reaches.covers(reach, it.getDatabase(), it.getGroup(), it.getGroupId()))
                 .collect(
                     Comparators.greatest(limit, comparingLong(SlowStatement::getLongestNanos))));
   }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
@@ -40,7 +41,7 @@ final class Branches {
 
   private static final int TRACKED_SOURCES = 1_000;
 
-  private record Wanted(DatabaseName source, Optional<Instant> at) {}
+  private record Wanted(DatabaseName source, Optional<Instant> at, Grant grant) {}
 
   /**
    * Branches share a snapshot that is taken after they ask, so a template's leader hears of few of
@@ -82,8 +83,16 @@ final class Branches {
     private final CompletableFuture<Snapshot> snapshot;
 
     /** It adds the group of the source to {@code create}, once it has found the source. */
-    Branch(CreateDatabase.Builder create, NewDatabase.Source source, Deadline deadline) {
-      Wanted wanted = new Wanted(new DatabaseName(create.getAccount(), source.name()), source.at());
+    Branch(
+        Claims.Api account,
+        CreateDatabase.Builder create,
+        NewDatabase.Source source,
+        Deadline deadline) {
+      Wanted wanted =
+          new Wanted(
+              new DatabaseName(create.getAccount(), source.name()),
+              source.at(),
+              account.grant().build());
       this.attempt =
           new Attempt(
               new DatabaseName(create.getAccount(), create.getName()),
@@ -160,9 +169,7 @@ final class Branches {
   }
 
   private CompletableFuture<Snapshot> take(Wanted wanted) {
-    TakeSnapshot.Builder request =
-        TakeSnapshot.newBuilder()
-            .setGrant(Grant.newBuilder().setAccount(wanted.source().account()));
+    TakeSnapshot.Builder request = TakeSnapshot.newBuilder().setGrant(wanted.grant());
     wanted.at().ifPresent(time -> request.setAtMillis(time.toEpochMilli()));
     return locator.call(
         wanted.source(),

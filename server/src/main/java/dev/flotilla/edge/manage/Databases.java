@@ -7,11 +7,13 @@ import com.google.protobuf.Empty;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.catalog.StoredRefusals;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.Grants;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.MoveCalls;
 import dev.flotilla.protocol.RoutingCalls;
@@ -23,6 +25,7 @@ import dev.flotilla.runtime.Redirect;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.control.ChangeDatabase;
@@ -81,7 +84,7 @@ public final class Databases {
         .thenCompose(_ ->
             wanted
                 .source()
-                .map(source -> branch(request, source, deadline))
+                .map(source -> branch(account, request, source, deadline))
                 .orElseGet(() -> order(request, deadline)))
         .thenApply(database -> {
           locator.remember(new DatabaseName(account.account(), wanted.name()), database.getRoute());
@@ -114,10 +117,11 @@ public final class Databases {
             .setAccount(name.account())
             .setByTenant(account.isTenant())
             .setName(name.name())
-            .setGroup(wanted.group().map(Groups::checkName).orElse(""))
-            .setIdempotencyKey(checkKey(wanted.idempotencyKey()))
+            .setGroup(wanted.group().map(Groups::checkName).orElse(account.reach().getGroup()))
+            .setIdempotencyKey(checkKey(account, wanted.idempotencyKey()))
             .setLifetimeSeconds(wanted.lifetime().toSeconds())
             .setNearSite(context.self().site());
+    account.narrow(request::setReach);
     if (!wanted.configuration().equals(Configuration.getDefaultInstance())) {
       request.setConfiguration(wanted.configuration());
     }
@@ -145,8 +149,11 @@ public final class Databases {
   }
 
   private CompletableFuture<Database> branch(
-      CreateDatabase.Builder request, NewDatabase.Source source, Deadline deadline) {
-    Branches.Branch branch = branches.new Branch(request, source, deadline);
+      Claims.Api account,
+      CreateDatabase.Builder request,
+      NewDatabase.Source source,
+      Deadline deadline) {
+    Branches.Branch branch = branches.new Branch(account, request, source, deadline);
     return createFrom(branch.seed(), request, deadline)
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
@@ -186,6 +193,7 @@ public final class Databases {
             || change.getBlockReads()
             || change.getSizeLimitBytes() > 0
             || change.getRotateTokens();
+    account.narrow(change::setReach);
     return sequencer
         .call(
             ControlCalls.CHANGE_DATABASE,
@@ -227,16 +235,16 @@ public final class Databases {
   public CompletableFuture<DeletedDatabase> delete(
       Claims.Api account, String name, String idempotencyKey, Deadline deadline) {
     DatabaseName key = new DatabaseName(account.account(), name);
-    DeleteDatabase request =
+    DeleteDatabase.Builder request =
         DeleteDatabase.newBuilder()
             .setAccount(account.account())
             .setByTenant(account.isTenant())
             .setName(name)
-            .setIdempotencyKey(checkKey(idempotencyKey))
-            .setAwaitsShard(true)
-            .build();
+            .setIdempotencyKey(checkKey(account, idempotencyKey))
+            .setAwaitsShard(true);
+    account.narrow(request::setReach);
     return sequencer
-        .call(ControlCalls.DELETE_DATABASE, request, deadline)
+        .call(ControlCalls.DELETE_DATABASE, request.build(), deadline)
         .thenCompose(deleted -> onceCommitted(deleted, deadline))
         .thenApply(deleted -> {
           locator.forget(key, deleted.getDatabase().getRoute());
@@ -272,28 +280,39 @@ public final class Databases {
   public CompletableFuture<ObjectInfo> describe(Claims.Api account, String name) {
     return locator.call(
         new DatabaseName(account.account(), name),
-        route -> reads.fromShard(route.getShard(), ShardCalls.DESCRIBE, route));
+        route ->
+            reads
+                .fromShard(route.getShard(), ShardCalls.DESCRIBE, route)
+                .thenApply(object -> {
+                  Grants.checkReach(account.reach(), object.getDatabase());
+                  return object;
+                }));
   }
 
   /** Up to {@code limit} databases whose names come after {@code afterName}, in order. */
   public CompletableFuture<DatabasePage> list(Claims.Api account, String afterName, int limit) {
-    return list(account, "", afterName, limit);
+    return list(account, account.reach(), "", afterName, limit);
   }
 
-  /** The same, of the branches of one database, unless {@code parentId} is empty. */
+  /**
+   * The same within {@code reach}, of the branches of one database unless {@code parentId} is
+   * empty.
+   */
   public CompletableFuture<DatabasePage> list(
-      Claims.Api account, String parentId, String afterName, int limit) {
+      Claims.Api account, Reach reach, String parentId, String afterName, int limit) {
     if (limit < 1 || limit > MAX_PAGE) {
       throw Code.BAD_REQUEST.because("limit must be a number from 1 to " + MAX_PAGE);
     }
-    return reads.fromRouting(
-        RoutingCalls.LIST,
+    ListDatabases.Builder query =
         ListDatabases.newBuilder()
             .setAccount(account.account())
             .setParentId(parentId)
             .setAfterName(afterName)
-            .setLimit(limit)
-            .build());
+            .setLimit(limit);
+    if (!Reaches.isWhole(reach)) {
+      query.setReach(reach);
+    }
+    return reads.fromRouting(RoutingCalls.LIST, query.build());
   }
 
   /** Mints a token for a database that {@link #create} or {@link #describe} has given. */
@@ -308,14 +327,15 @@ public final class Databases {
             terms.readOnly(),
             terms.tableRules(),
             terms.foreignKeysOff()),
-        terms.lifetime());
+        tokens.expiry(terms.lifetime(), account.powers()));
   }
 
-  public static String checkKey(String key) {
+  /** Gives the key as it is to be kept. */
+  public static String checkKey(Claims.Api account, String key) {
     if (key.length() > MAX_IDEMPOTENCY_KEY_LENGTH) {
       throw Code.BAD_REQUEST.because(
           "Idempotency-Key must be at most " + MAX_IDEMPOTENCY_KEY_LENGTH + " characters");
     }
-    return key;
+    return account.powers().ownKey(key);
   }
 }

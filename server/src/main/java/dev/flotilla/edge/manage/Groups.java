@@ -3,6 +3,7 @@ package dev.flotilla.edge.manage;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.auth.Tokens;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Names;
 import dev.flotilla.edge.locate.Reads;
@@ -14,7 +15,6 @@ import dev.flotilla.wire.control.CreateGroup;
 import dev.flotilla.wire.control.DeleteGroup;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
-import dev.flotilla.wire.routing.AccountView;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -64,10 +64,16 @@ public final class Groups {
         deadline);
   }
 
+  /** Those in which the caller can have databases. */
   public CompletableFuture<List<Group>> list(Claims.Api account) {
     AccountQuery query =
         AccountQuery.newBuilder().setId(account.account()).setAfterRound(true).build();
-    return reads.fromRouting(RoutingCalls.ACCOUNT, query).thenApply(AccountView::getGroupsList);
+    return reads
+        .fromRouting(RoutingCalls.ACCOUNT, query)
+        .thenApply(view ->
+            view.getGroupsList().stream()
+                .filter(it -> Reaches.admits(account.reach(), it))
+                .toList());
   }
 
   public CompletableFuture<Group> get(Claims.Api account, String name) {
@@ -93,18 +99,20 @@ public final class Groups {
                     terms.readOnly(),
                     terms.tableRules(),
                     terms.foreignKeysOff()),
-                terms.lifetime()));
+                tokens.expiry(terms.lifetime(), account.powers())));
   }
 
   /** Voids the group's tokens: here at once, and on other edges within a few seconds. */
   public CompletableFuture<Void> rotate(Claims.Api account, String name, Deadline deadline) {
-    RotateGroup request =
+    RotateGroup.Builder request =
         RotateGroup.newBuilder()
             .setAccount(account.account())
             .setByTenant(account.isTenant())
-            .setName(checkName(name))
-            .build();
-    return sequencer.call(ControlCalls.ROTATE_GROUP, request, deadline).thenAccept(cache::learn);
+            .setName(checkName(name));
+    account.narrow(request::setReach);
+    return sequencer
+        .call(ControlCalls.ROTATE_GROUP, request.build(), deadline)
+        .thenAccept(cache::learn);
   }
 
   static String checkName(String name) {

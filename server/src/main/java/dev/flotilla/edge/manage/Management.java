@@ -53,7 +53,7 @@ public final class Management {
     this.bills = new Bills(reads);
     this.finder = new Finder(reads);
     this.accounts = new Accounts(sequencer, reads, cache);
-    this.apiTokens = new ApiTokenRegistry(sequencer, accounts, tokens, cache);
+    this.apiTokens = new ApiTokenRegistry(context.loop(), sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
     this.restores = new RestoreCalls(context, reads, locator);
     this.databases =
@@ -85,9 +85,16 @@ public final class Management {
 
   /** Throws if a call sets {@code accept_pushes} while some node may not know that field. */
   public void checkPushSetting(@Nullable Boolean acceptPushes) {
-    if (Boolean.TRUE.equals(acceptPushes) && level.get() < ACCEPT_PUSHES_LEVEL) {
+    if (Boolean.TRUE.equals(acceptPushes)) {
+      checkLevel(ACCEPT_PUSHES_LEVEL, "accept_pushes");
+    }
+  }
+
+  /** Throws while some node may not know what {@code field} asks for. */
+  public void checkLevel(int needed, String field) {
+    if (level.get() < needed) {
       throw Code.BAD_REQUEST.because(
-          "accept_pushes can be set once the operator has run `flotilla fleet upgrade --finalize`");
+          field + " can be set once the operator has run `flotilla fleet upgrade --finalize`");
     }
   }
 

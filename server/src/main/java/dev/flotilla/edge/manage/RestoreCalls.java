@@ -95,8 +95,7 @@ public final class RestoreCalls {
   private CompletableFuture<Empty> restoreOnce(
       Claims.Api account, String name, NewDatabase.Source from, Requester requester) {
     DatabaseName target = new DatabaseName(account.account(), name);
-    Grant grant =
-        Grant.newBuilder().setAccount(account.account()).setApiToken(account.isTenant()).build();
+    Grant grant = account.grant().setApiToken(account.isTenant()).build();
     TakeSnapshot.Builder take = TakeSnapshot.newBuilder().setGrant(grant);
     from.at().ifPresent(time -> take.setAtMillis(time.toEpochMilli()));
     return locator

@@ -224,6 +224,9 @@ public final class JobDesk {
         .setIdempotencyKey(wanted.getIdempotencyKey())
         .setFingerprint(fingerprint(wanted))
         .setTitle(Ascii.truncate(sql, TITLE_CHARS, "…"));
+    if (wanted.getSelection().hasReach()) {
+      draft.getDraftBuilder().getJobBuilder().setReach(wanted.getSelection().getReach());
+    }
     CompletableFuture<Void> ended = new CompletableFuture<>();
     drafts.put(ref, ended);
     CompletableFuture<Void> cleared =

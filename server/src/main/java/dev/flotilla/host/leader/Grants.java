@@ -1,9 +1,11 @@
 package dev.flotilla.host.leader;
 
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.pages.Page;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.shard.Grant;
 
 /** Checks a call against the database's own record, and throws if that forbids it. */
@@ -11,6 +13,9 @@ public final class Grants {
   private Grants() {}
 
   public static void checkRead(Grant grant, Database database) {
+    if (grant.hasReach()) {
+      checkReach(grant.getReach(), database);
+    }
     if (grant.getAccount() != database.getAccount()
         || (grant.hasGroup() && !isOfGroup(grant, database))) {
       throw Code.FORBIDDEN.because("the token is for another group or account");
@@ -21,6 +26,13 @@ public final class Grants {
     }
     if (database.getConfiguration().getBlockReads()) {
       throw Code.BLOCKED.because("the database's configuration has block_reads set");
+    }
+  }
+
+  /** It denies the database, so that the caller cannot tell it from one that does not exist. */
+  public static void checkReach(Reach reach, Database database) {
+    if (!Reaches.covers(reach, database)) {
+      throw Code.NOT_FOUND.because("there is no database named " + database.getName());
     }
   }
 

@@ -77,14 +77,14 @@ public final class StayScan {
           add(stay, !stay.getDatabase().getDeleted(), Served.NONE, marks);
         }
       }
-      if (query.getName().isEmpty() && query.getGroup().isEmpty()) {
+      if (query.getName().isEmpty() && query.getGroup().isEmpty() && query.getPrefix().isEmpty()) {
         addLost();
       }
       if (query.getName().isEmpty()) {
         folded = new FoldedUsage(snapshot, query.getShard()).sum(period, query.getGroup());
       }
     }
-    folded.ifPresent(ranking::addToSum);
+    folded.filter(_ -> query.getPrefix().isEmpty()).ifPresent(ranking::addToSum);
     Breakdown.Builder result = ranking.result().addAllMoved(moved);
     folded.ifPresent(result::setFolded);
     return result.build();
@@ -116,13 +116,16 @@ public final class StayScan {
 
   private void add(Stay stay, boolean hasLeft, Served unlogged, View.Scan marks) {
     DatabaseUsage database = stay.getDatabase();
-    boolean inGroup = query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup());
+    boolean matches =
+        (query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup()))
+            && database.getName().startsWith(query.getPrefix())
+            && stay.getSequence() >= query.getFromSequence();
     boolean cameLater = stay.getFirstHour() >= period.getToHour();
     // A later stay adds nothing to the period. But it knows what the earlier stays add up to, and
     // whether the database has been deleted.
     boolean followsStayInPeriod =
         stay.getMoved() && Hours.of(database.getCreatedAtMillis()) < period.getToHour();
-    if (!inGroup || (cameLater && !followsStayInPeriod)) {
+    if (!matches || (cameLater && !followsStayInPeriod)) {
       return;
     }
     Usage atEnd = usageBefore(period.getToHour(), stay, marks);

@@ -52,7 +52,11 @@ public final class SlowStatements implements LeaderFeature {
             kept, it -> it.getDatabase().equals(database.getName()) && it.getSql().equals(sql));
     SlowStatement.Builder runs =
         known < 0
-            ? SlowStatement.newBuilder().setDatabase(database.getName()).setSql(sql)
+            ? SlowStatement.newBuilder()
+                .setDatabase(database.getName())
+                .setGroup(database.getGroup())
+                .setGroupId(database.getGroupId())
+                .setSql(sql)
             : kept.remove(known).toBuilder();
     runs.setRuns(runs.getRuns() + 1)
         .setTotalNanos(runs.getTotalNanos() + nanos)

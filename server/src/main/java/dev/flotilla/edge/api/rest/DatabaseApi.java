@@ -1,6 +1,12 @@
 package dev.flotilla.edge.api.rest;
 
 import static com.google.common.base.Strings.nullToEmpty;
+import static dev.flotilla.auth.Scope.DB_CONFIGURE;
+import static dev.flotilla.auth.Scope.DB_CREATE;
+import static dev.flotilla.auth.Scope.DB_DELETE;
+import static dev.flotilla.auth.Scope.DB_MINT_TOKEN;
+import static dev.flotilla.auth.Scope.DB_ROTATE_CREDS;
+import static dev.flotilla.auth.Scope.READ;
 import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -9,8 +15,10 @@ import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.primitives.Ints;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Powers;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.catalog.AccountMap;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
@@ -31,6 +39,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.LimitsChange;
 import java.time.Duration;
@@ -118,19 +127,29 @@ public final class DatabaseApi {
   }
 
   public void addTo(Routes routes) {
-    routes.forAccount(Endpoint.post(DATABASES).with(Trait.KEYED), Create.class, this::create);
     routes.forAccount(
-        Endpoint.get(DATABASES).taking("group", "parent", "limit", "cursor"),
+        Endpoint.post(DATABASES).with(Trait.KEYED).openTo(DB_CREATE), Create.class, this::create);
+    routes.forAccount(
+        Endpoint.get(DATABASES).taking("group", "prefix", "parent", "limit", "cursor").openTo(READ),
         (account, call) -> list(account, call, parentId(call)));
     routes.forAccount(
-        Endpoint.get(DATABASE + "/branches").taking("group", "limit", "cursor"), this::branches);
-    routes.forAccount(Endpoint.get(DATABASE), this::get);
-    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED), this::delete);
+        Endpoint.get(DATABASE + "/branches")
+            .taking("group", "prefix", "limit", "cursor")
+            .openTo(READ),
+        this::branches);
+    routes.forAccount(Endpoint.get(DATABASE).openTo(READ), this::get);
+    routes.forAccount(Endpoint.delete(DATABASE).with(Trait.KEYED).openTo(DB_DELETE), this::delete);
     routes.forAccount(
-        Endpoint.post(DATABASE + "/restore").with(Trait.SLOW), Restore.class, this::restore);
-    routes.forAccount(Endpoint.post(DATABASE + "/auth/rotate"), this::rotate);
-    routes.forAccount(Endpoint.get(DATABASE + "/configuration"), this::configuration);
-    routes.forAccount(Endpoint.patch(DATABASE + "/configuration"), Settings.class, this::configure);
+        Endpoint.post(DATABASE + "/restore").with(Trait.SLOW).openTo(DB_CREATE),
+        Restore.class,
+        this::restore);
+    routes.forAccount(
+        Endpoint.post(DATABASE + "/auth/rotate").openTo(DB_ROTATE_CREDS), this::rotate);
+    routes.forAccount(Endpoint.get(DATABASE + "/configuration").openTo(READ), this::configuration);
+    routes.forAccount(
+        Endpoint.patch(DATABASE + "/configuration").openTo(DB_CONFIGURE),
+        Settings.class,
+        this::configure);
   }
 
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
@@ -143,9 +162,17 @@ public final class DatabaseApi {
             firstConfiguration(body),
             Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
+    Powers powers = account.powers();
+    powers.checkDatabase(wanted.name());
+    wanted.group().ifPresent(powers::checkWithin);
+    wanted.source().map(NewDatabase.Source::name).ifPresent(powers::checkDatabase);
+    if (Boolean.TRUE.equals(body.token())) {
+      powers.require(DB_MINT_TOKEN);
+    }
     scheduler.checkRoomForCreate(account.account());
-    return checkLocation(
-            account, wanted.group().orElse(AccountMap.DEFAULT_GROUP), nullToEmpty(body.location()))
+    String usualGroup =
+        Reaches.hasGroup(powers.reach()) ? powers.reach().getGroup() : AccountMap.DEFAULT_GROUP;
+    return checkLocation(account, wanted.group().orElse(usualGroup), nullToEmpty(body.location()))
         .handle((_, thrown) ->
             thrown == null
                 ? databases.create(account, wanted, call.deadline())
@@ -232,9 +259,10 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<Response> list(Claims.Api account, ApiCall call, String parentId) {
+    Reach reach = Filters.reach(management, account, call);
     DatabaseList list =
         new DatabaseList(
-            (after, limit) -> databases.list(account, parentId, after, limit),
+            (after, limit) -> databases.list(account, reach, parentId, after, limit),
             filter(call),
             database -> view(account, call.request(), database));
     Optional<String> limit = call.parameter("limit");
@@ -281,12 +309,16 @@ public final class DatabaseApi {
       throw Code.BAD_REQUEST.because("a restore needs \"timestamp\", \"source\" or both");
     }
     String name = call.get("name");
+    String source = requireNonNullElse(body.source(), name);
+    // A token that may only make databases must not be able to overwrite one.
+    account.powers().require(DB_CONFIGURE);
+    account.powers().checkDatabase(source);
     Optional<Instant> at = Optional.ofNullable(body.timestamp()).map(Fields.Time::instant);
     return restores
         .restore(
             account,
             name,
-            new NewDatabase.Source(requireNonNullElse(body.source(), name), at),
+            new NewDatabase.Source(source, at),
             call.deadline(),
             call.request().sender()::isWaiting)
         .thenApply(_ -> ApiJson.object("database", name));
@@ -321,6 +353,9 @@ public final class DatabaseApi {
     Optional.ofNullable(body.acceptPushes()).ifPresent(change::setAcceptPushes);
     Optional.ofNullable(body.deleteProtection()).ifPresent(change::setDeleteProtection);
     if (body.expiration() != null) {
+      if (!lifetime(body.expiration()).isZero()) {
+        account.powers().require(DB_DELETE);
+      }
       change.setLifetimeSeconds(lifetime(body.expiration()).toSeconds());
     }
     return databases
@@ -329,6 +364,8 @@ public final class DatabaseApi {
   }
 
   private ObjectNode view(Claims.Api account, RequestHead request, Database database) {
-    return Views.database(database, urls.of(request, account.slug(), database.getName()));
+    ObjectNode view =
+        Views.database(database, urls.of(request, account.slug(), database.getName()));
+    return Reaches.coversParent(account.reach(), database) ? view : view.putNull("parent");
   }
 }

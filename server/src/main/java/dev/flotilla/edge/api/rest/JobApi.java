@@ -1,12 +1,16 @@
 package dev.flotilla.edge.api.rest;
 
 import static com.google.common.base.Strings.nullToEmpty;
+import static dev.flotilla.auth.Scope.DB_MINT_TOKEN;
+import static dev.flotilla.auth.Scope.READ;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Powers;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
@@ -37,7 +41,9 @@ import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.Selection;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An account's calls about its jobs. Each goes to its ledger shard, and none to the centre. */
@@ -82,20 +88,30 @@ public final class JobApi {
   }
 
   public void addTo(Routes routes) {
+    // A job runs SQL and shows rows, which is the power of a token that can mint a database's.
     routes.forAccount(
-        Endpoint.post(JOBS).with(Trait.KEYED, Trait.SLOW), Create.class, this::create);
-    routes.forAccount(Endpoint.get(JOBS), (account, _) -> list(account));
+        Endpoint.post(JOBS).with(Trait.KEYED, Trait.SLOW).openTo(DB_MINT_TOKEN),
+        Create.class,
+        this::create);
     routes.forAccount(
-        Endpoint.get(JOB),
+        Endpoint.get(JOBS).openTo(READ, DB_MINT_TOKEN), (account, _) -> list(account));
+    routes.forAccount(
+        Endpoint.get(JOB).openTo(READ, DB_MINT_TOKEN),
+        (account, call) -> get(account, call).thenApply(JobViews::answer));
+    routes.forAccount(
+        resultsOf(JOB).openTo(DB_MINT_TOKEN),
+        (account, call) -> ifReached(account, call, () -> results(account, call)));
+    routes.forAccount(
+        Endpoint.post(JOB + "/cancel").with(Trait.SLOW).openTo(DB_MINT_TOKEN),
         (account, call) ->
-            read(account, JobCalls.GET, ref(account, call)).thenApply(JobViews::answer));
-    routes.forAccount(resultsOf(JOB), this::results);
+            ifReached(account, call, () -> change(account, JobCalls.CANCEL, ref(account, call))));
     routes.forAccount(
-        Endpoint.post(JOB + "/cancel").with(Trait.SLOW),
-        (account, call) -> change(account, JobCalls.CANCEL, ref(account, call)));
-    routes.forAccount(Endpoint.post(JOB + "/retry").with(Trait.SLOW), this::retry);
+        Endpoint.post(JOB + "/retry").with(Trait.SLOW).openTo(DB_MINT_TOKEN),
+        (account, call) -> ifReached(account, call, () -> retry(account, call)));
     routes.forAccount(
-        Endpoint.post(JOB + "/reduce").with(Trait.HARMLESS), Reduce.class, this::reduce);
+        Endpoint.post(JOB + "/reduce").with(Trait.HARMLESS).openTo(DB_MINT_TOKEN),
+        Reduce.class,
+        (account, call, body) -> ifReached(account, call, () -> reduce(account, call, body)));
     routes.forOperator(
         Endpoint.get(OPERATORS_JOBS),
         call -> accounts.identify(call.get("org")).thenCompose(this::list));
@@ -108,14 +124,31 @@ public final class JobApi {
     return Endpoint.get(job + "/results").taking("status", "limit", "cursor");
   }
 
+  private CompletableFuture<JobRecord> get(Claims.Api account, ApiCall call) {
+    return read(account, JobCalls.GET, ref(account, call))
+        .thenApply(job -> {
+          if (!Reaches.covers(account.reach(), job.getReach())) {
+            throw JobKeys.notFound();
+          }
+          return job;
+        });
+  }
+
+  private CompletableFuture<?> ifReached(
+      Claims.Api account, ApiCall call, Supplier<CompletableFuture<?>> action) {
+    return Reaches.isWhole(account.reach())
+        ? action.get()
+        : get(account, call).thenCompose(_ -> action.get());
+  }
+
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
     NewJob wanted =
         NewJob.newBuilder()
             .setRef(ref(account))
-            .setSelection(selection(body.select()))
+            .setSelection(selection(account, body.select()))
             .setTerms(terms(body))
             .setScript(JobScripts.parse(body.sql()))
-            .setIdempotencyKey(Databases.checkKey(call.request().idempotencyKey()))
+            .setIdempotencyKey(Databases.checkKey(account, call.request().idempotencyKey()))
             .setByTenant(account.isTenant())
             .build();
     String group = body.select().group();
@@ -131,18 +164,23 @@ public final class JobApi {
         ref(account, call));
   }
 
-  private static Selection selection(Select select) {
+  private static Selection selection(Claims.Api account, Select select) {
     String prefix = nullToEmpty(select.prefix());
     if (!prefix.isEmpty()) {
       Names.check("the prefix", prefix);
     }
     Selection.Builder selection =
         Selection.newBuilder().setGroup(nullToEmpty(select.group())).setPrefix(prefix);
+    Powers powers = account.powers();
+    account.narrow(
+        reach -> selection.setReach(reach).setPrefix(powers.reachWithin(prefix).getPrefix()));
+    Optional.ofNullable(select.group()).ifPresent(powers::checkWithin);
     if (select.names() != null) {
       selection.setByName(true);
       for (String name : select.names()) {
         selection.addNames(Names.check("a database's name", nullToEmpty(name)));
       }
+      selection.getNamesList().forEach(powers::checkDatabase);
     }
     return selection.build();
   }
@@ -169,7 +207,12 @@ public final class JobApi {
     return read(account, JobCalls.LIST, ref(account))
         .thenApply(all -> {
           long lost = all.getLostBeforeMillis();
-          return ApiJson.object("jobs", all.getJobsList().stream().map(JobViews::job).toList())
+          return ApiJson.object(
+                  "jobs",
+                  all.getJobsList().stream()
+                      .filter(it -> Reaches.covers(account.reach(), it.getReach()))
+                      .map(JobViews::job)
+                      .toList())
               .put("lost_before", lost == 0 ? null : Views.time(lost));
         });
   }

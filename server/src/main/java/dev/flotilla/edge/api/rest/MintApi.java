@@ -5,6 +5,7 @@ import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
 
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Permission;
+import dev.flotilla.auth.Scope;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
@@ -39,11 +40,11 @@ public final class MintApi {
 
   public void addTo(Routes routes) {
     routes.forAccount(
-        mint(ORGANIZATION + "/databases/{name}"),
+        mint(ORGANIZATION + "/databases/{name}").openTo(Scope.DB_MINT_TOKEN),
         Mint.class,
         (account, call, body) -> forDatabase(account, call, terms(call, body)));
     routes.forAccount(
-        mint(ORGANIZATION + "/groups/{group}"),
+        mint(ORGANIZATION + "/groups/{group}").openTo(Scope.GROUP_MINT_TOKEN),
         Mint.class,
         (account, call, body) -> forGroup(account, call, terms(call, body)));
     routes.forOperator(

@@ -8,6 +8,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Scope;
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Routes;
@@ -17,6 +19,7 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.usage.Usages;
+import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
@@ -42,24 +45,30 @@ public final class UsageApi {
   }
 
   public void addTo(Routes routes) {
-    routes.forAccount(inPeriod("/usage"), this::ofAccount);
-    routes.forAccount(inPeriod("/groups/{group}/usage"), this::ofGroup);
+    routes.forAccount(inPeriod("/usage").taking("prefix"), this::ofAccount);
+    routes.forAccount(inPeriod("/groups/{group}/usage").taking("prefix"), this::ofGroup);
     routes.forAccount(inPeriod("/databases/{name}/usage"), this::ofDatabase);
     routes.forAccount(
-        Endpoint.get(ORGANIZATION + "/usage/databases")
-            .taking("from", "to", "group", "order", "limit", "cursor"),
+        inPeriod("/usage/databases").taking("group", "prefix", "order", "limit", "cursor"),
         this::byDatabase);
     routes.forAccount(
-        Endpoint.get(ORGANIZATION + "/usage/statements").taking("database", "limit"),
+        Endpoint.get(ORGANIZATION + "/usage/statements")
+            .taking("database", "prefix", "limit")
+            .openTo(Scope.READ),
         this::slowest);
   }
 
   private static Endpoint inPeriod(String path) {
-    return Endpoint.get(ORGANIZATION + path).taking("from", "to");
+    return Endpoint.get(ORGANIZATION + path).taking("from", "to").openTo(Scope.READ);
   }
 
   private CompletableFuture<?> ofAccount(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
+    Reach reach = Filters.reach(management, account, call);
+    if (!Reaches.isWhole(reach)) {
+      return breakdown(query(account, reach, period).setLimit(1))
+          .thenApply(found -> ApiJson.object("organization", sum(found, reach, period)));
+    }
     var usage =
         period.equals(Period.ALWAYS)
             ? management.accounts().usage(account)
@@ -71,13 +80,13 @@ public final class UsageApi {
   private CompletableFuture<?> ofGroup(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
     String group = Names.check("a group's name", call.get("group"));
-    return breakdown(query(account, period).setGroup(group).setLimit(1))
+    Reach reach = Filters.reach(management, account, call);
+    return breakdown(query(account, reach, period).setGroup(group).setLimit(1))
         .thenCompose(found ->
             found.getFirstCount() > 0 || found.hasFolded()
                 ? completedFuture(found)
                 : management.groups().get(account, group).thenApply(_ -> found))
-        .thenApply(
-            found -> ApiJson.object("group", period.view(found.getSum()).put("name", group)));
+        .thenApply(found -> ApiJson.object("group", sum(found, reach, period).put("name", group)));
   }
 
   private CompletableFuture<?> ofDatabase(Claims.Api account, ApiCall call) {
@@ -87,7 +96,8 @@ public final class UsageApi {
     if (period.equals(Period.ALWAYS)) {
       return live.thenApply(it -> view(it.getDatabase().getRoute().getId(), it.getUsage(), period));
     }
-    BreakdownQuery query = query(account, period).setName(name).setLimit(MAX_LISTED).build();
+    BreakdownQuery query =
+        query(account, account.reach(), period).setName(name).setLimit(MAX_LISTED).build();
     return live.thenApply(object -> Optional.of(object.getDatabase().getRoute()))
         .exceptionallyCompose(thrown ->
             Failure.of(thrown).code() == Code.NOT_FOUND
@@ -118,17 +128,23 @@ public final class UsageApi {
   private CompletableFuture<?> byDatabase(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
     int limit = call.limit(MAX_LISTED);
-    BreakdownQuery.Builder query = query(account, period).setOrder(order(call)).setLimit(limit + 1);
+    Reach reach = Filters.reach(management, account, call);
+    BreakdownQuery.Builder query =
+        query(account, reach, period).setOrder(order(call)).setLimit(limit + 1);
+    call.parameter("group").ifPresent(account.powers()::checkWithin);
     call.parameter("group").ifPresent(it -> query.setGroup(Names.check("a group's name", it)));
     call.parameter("cursor").ifPresent(it -> query.setAfter(after(it, query.getOrder())));
     return breakdown(query)
         .thenApply(found -> {
           List<DatabaseUsage> page = found.getFirstList().stream().limit(limit).toList();
           boolean goesOn = query.getOrder() == Order.NAME && found.getFirstCount() > limit;
-          return period
-              .view(found.getSum())
+          return sum(found, reach, period)
               .putPOJO("databases", page.stream().map(UsageApi::view).toList())
-              .putPOJO("folded", found.hasFolded() ? Views.usage(found.getFolded()) : null)
+              .putPOJO(
+                  "folded",
+                  found.hasFolded() && reach.getPrefix().isEmpty()
+                      ? Views.usage(found.getFolded())
+                      : null)
               .put(
                   "next_cursor",
                   goesOn ? page.getLast().getName() + "." + page.getLast().getId() : null);
@@ -137,9 +153,10 @@ public final class UsageApi {
 
   private CompletableFuture<?> slowest(Claims.Api account, ApiCall call) {
     String database = call.parameter("database").map(it -> Names.check("database", it)).orElse("");
+    Reach reach = Filters.reach(management, account, call);
     return management
         .bills()
-        .slowest(Period.ALWAYS.query(account), database, call.limit())
+        .slowest(Period.ALWAYS.query(account), reach, database, call.limit())
         .thenApply(
             found -> ApiJson.object("statements", found.stream().map(UsageApi::view).toList()));
   }
@@ -148,8 +165,21 @@ public final class UsageApi {
     return management.bills().breakdown(query.build());
   }
 
-  private static BreakdownQuery.Builder query(Claims.Api account, Period period) {
-    return BreakdownQuery.newBuilder().setPeriod(period.query(account));
+  /** Usage knows a group by its name, so an earlier one's databases are told apart by their age. */
+  private static BreakdownQuery.Builder query(Claims.Api account, Reach reach, Period period) {
+    return BreakdownQuery.newBuilder()
+        .setPeriod(period.query(account))
+        .setGroup(reach.getGroup())
+        .setFromSequence(reach.getGroupBorn())
+        .setPrefix(reach.getPrefix());
+  }
+
+  /** A folded database has no name, so no prefix can say whether it belongs in the sum. */
+  private static ObjectNode sum(Breakdown found, Reach reach, Period period) {
+    ObjectNode view = period.view(found.getSum());
+    return reach.getPrefix().isEmpty()
+        ? view
+        : view.put("complete", found.getFolded().equals(Usages.NONE));
   }
 
   private static Order order(ApiCall call) {

@@ -42,6 +42,7 @@ public final class Auditor {
           "history_seconds",
           "size_limit",
           "expiration",
+          "prefix",
           "block_reads",
           "block_writes",
           "accept_pushes",

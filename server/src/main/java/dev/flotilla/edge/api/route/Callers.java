@@ -3,6 +3,7 @@ package dev.flotilla.edge.api.route;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.Powers;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
@@ -58,8 +59,24 @@ public final class Callers {
             .checkLive(account)
             .thenCompose(name -> {
               call.audit().setCaller(Caller.ACCOUNT).getApiTokenBuilder().setName(name);
+              checkPowers(account.powers(), call);
               return checkNotSuspended(account, call).thenApply(_ -> account);
             });
+  }
+
+  /** A call is closed to a narrow token unless its endpoint says what opens it. */
+  private static void checkPowers(Powers powers, ApiCall call) {
+    Endpoint endpoint = call.endpoint();
+    if (powers.allowsAll() || endpoint.is(Trait.UNSCOPED)) {
+      return;
+    }
+    if (endpoint.scopes().stream().noneMatch(powers::allows)) {
+      throw endpoint.scopes().isEmpty()
+          ? Code.FORBIDDEN.because("this call needs an API token with no scopes, group or prefix")
+          : powers.lacking(endpoint.scopes().getFirst());
+    }
+    Optional.ofNullable(call.placeholders().get("name")).ifPresent(powers::checkDatabase);
+    Optional.ofNullable(call.placeholders().get("group")).ifPresent(powers::checkGroup);
   }
 
   /** Whoever keeps a call's idempotency key has the last word on it, since it may be a repeat. */

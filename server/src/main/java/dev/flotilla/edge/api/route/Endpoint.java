@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Sets;
+import dev.flotilla.auth.Scope;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.HashMap;
@@ -18,13 +19,15 @@ import java.util.Set;
  * @param pattern the path's segments, where {@code {name}} matches any one
  * @param parameters the query parameters that it honours
  * @param repeatable those of them that may be given more than once
+ * @param scopes each opens it to a narrow API token. With none, it is closed to them.
  */
 public record Endpoint(
     String method,
     List<String> pattern,
     List<String> parameters,
     Set<String> repeatable,
-    Set<Trait> traits) {
+    Set<Trait> traits,
+    List<Scope> scopes) {
   /** How a call differs from the usual. */
   public enum Trait {
     /**
@@ -37,7 +40,9 @@ public record Endpoint(
      */
     KEYED,
     /** It changes nothing, so it is safe to repeat with a key or without. */
-    HARMLESS
+    HARMLESS,
+    /** It tells an API token of nothing but itself, so it needs no scope. */
+    UNSCOPED
   }
 
   public static Endpoint get(String path) {
@@ -66,7 +71,8 @@ public record Endpoint(
         Splitter.on('/').omitEmptyStrings().splitToList(path),
         List.of(),
         Set.of(),
-        Set.of());
+        Set.of(),
+        List.of());
   }
 
   public Endpoint taking(String... more) {
@@ -75,12 +81,13 @@ public record Endpoint(
         pattern,
         ImmutableList.<String>builder().addAll(parameters).add(more).build(),
         repeatable,
-        traits);
+        traits,
+        scopes);
   }
 
   public Endpoint takingMany(String parameter) {
     return new Endpoint(
-            method, pattern, parameters, Sets.union(repeatable, Set.of(parameter)), traits)
+            method, pattern, parameters, Sets.union(repeatable, Set.of(parameter)), traits, scopes)
         .taking(parameter);
   }
 
@@ -90,7 +97,13 @@ public record Endpoint(
         pattern,
         parameters,
         repeatable,
-        ImmutableSet.<Trait>builder().addAll(traits).add(more).build());
+        ImmutableSet.<Trait>builder().addAll(traits).add(more).build(),
+        scopes);
+  }
+
+  /** Its action must keep to the caller's reach, beyond the names in its path. */
+  public Endpoint openTo(Scope... anyOf) {
+    return new Endpoint(method, pattern, parameters, repeatable, traits, List.of(anyOf));
   }
 
   boolean is(Trait trait) {
