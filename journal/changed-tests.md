@@ -485,3 +485,4 @@ A third tester, who wrote none of them, read these changes.
 | `TrackedTransactionsTest.afterARefusalNothingRunsUntilTheRollback` | Its lone `COMMIT` became `COMMIT; INSERT`. A lone one still fails and runs nothing, but now ends the transaction, which a new test covers. |
 | `OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer` | A routing replica may now start an overridden shard, so the test drops that call too. Its assertions are the same. |
 | `api-tokens.ts` | A mint with the scope `read` was refused, and now makes a narrow token. The test refuses an unknown scope instead, and `narrow-tokens.ts` has the rest. |
+| `StreamHandoffTest` | Four tests of a stop's last steps now ask for the 3.5 s that every stop used to have. `aStopCutsNoRequestShort` was expected to fail, and now allows `SQLITE_BUSY`, which those requests get with no stop too. |

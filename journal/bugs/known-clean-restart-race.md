@@ -37,6 +37,14 @@ The cost is a longer stop for an edge that has such work.
 | Wait for every open stream until 35 s | A socket whose transactions always overlap would hold every stop for that long. Only those open at 8 s are waited for. |
 | Advertise a short `Keep-Alive` time | Node's `fetch` already drops a connection after 4 idle seconds, and clients that ignore the header gain nothing. Those that heed it would pay a handshake after each pause, all year. |
 
+**Third fix: the host waits too.** A stopping leader had 3.5 s, from the time when a whole stop had 9. It then interrupted scripts between their commits, and sent long statements to its successor with too little time.
+It now has the time of two requests, which fits in the edge's 70 s, and so takes the same steps as in a drain. `StreamHandoffTest.aStopWaitsForAScriptThatHasHalfAMinuteToGo` shows that. A stop with no long request is no slower.
+The expected failure for this had demanded that none of 200 queued writers gets an error. Over 190 of them get `SQLITE_BUSY` with no stop at all, so it now demands that this is their only error.
+
+A socket also no longer closes together with several answers of over 16 KiB in all, since the client acts on the first before it reads the close. It tries again with the next answers, until it runs nothing new at 8 s.
+
+Long statements that overlap without end can still lose one to a hand-over (`soAreThoseThatLeaveNoGap`). Holding new statements back would only use up their time instead, and nobody knows beforehand which will be long.
+
 **What is left, and why no fix is possible.**
 
 - A request can cross the close of a connection that was idle, over HTTP or WebSocket. A process that exits must close it at some moment, and the client learns of that one trip later.

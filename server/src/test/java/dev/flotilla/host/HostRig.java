@@ -311,6 +311,10 @@ public final class HostRig {
     return requireNonNull(hosts.get(host)).replicas().handOver();
   }
 
+  public CompletableFuture<Void> handOver(String host, Duration grace) {
+    return requireNonNull(hosts.get(host)).replicas().handOver(grace);
+  }
+
   /** The host must lead the first shard. */
   public ShardLeader leader(String host) {
     return requireNonNull(hosts.get(host)).leader(SHARD);

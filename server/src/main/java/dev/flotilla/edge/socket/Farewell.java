@@ -7,6 +7,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +23,13 @@ final class Farewell {
   /** The last call begins with a hold of up to this long, for callers that overlap. */
   private static final Duration LAST_HOLD = Duration.ofSeconds(3);
 
+  /** A client reads so much at once. It may act on an earlier read before it sees the close. */
+  private static final int ONE_READ_BYTES = 16 * 1024;
+
   private final Loop loop;
   private final Conversation conversation;
   private final BooleanSupplier isQuiet;
+  private final LongSupplier unwrittenBytes;
   private final Runnable close;
   private final Runnable flush;
   private final Queue<Runnable> held = new ArrayDeque<>(0);
@@ -44,11 +49,13 @@ final class Farewell {
       Loop loop,
       Conversation conversation,
       BooleanSupplier isQuiet,
+      LongSupplier unwrittenBytes,
       Runnable close,
       Runnable flush) {
     this.loop = loop;
     this.conversation = conversation;
     this.isQuiet = isQuiet;
+    this.unwrittenBytes = unwrittenBytes;
     this.close = close;
     this.flush = flush;
   }
@@ -133,12 +140,13 @@ final class Farewell {
       loop.schedule(HOLD, this::release);
       return;
     }
+    boolean isReadWithClose = held.size() <= 1 || unwrittenBytes.getAsLong() <= ONE_READ_BYTES;
     holds = false;
     releases = true;
     while (!held.isEmpty()) {
       held.remove().run();
     }
-    if (isAtRest) {
+    if (isAtRest && (isReadWithClose || conversation.isFrozen())) {
       close.run();
     }
     releases = false;

@@ -111,6 +111,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
             context.loop(),
             conversation,
             () -> (running == 0 && !inflow.isMidMessage()) || conversation.hasFrozenToRest(),
+            () -> unwrittenBytes,
             this::sayGoodbye,
             channel::flush);
     this.activeNanos = context.loop().nanoTime();

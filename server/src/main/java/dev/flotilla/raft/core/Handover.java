@@ -71,9 +71,12 @@ public final class Handover {
    * starved one always has little left, since it would wait in vain for its queue to empty.
    */
   public Duration timeLeft() {
-    return leavingTicks == 0 && followers.stream().noneMatch(this::isRelief)
+    if (followers.stream().anyMatch(this::isRelief)) {
+      return Timing.TICK.multipliedBy(Timing.RELIEF_TICKS - leavingTicks);
+    }
+    return leavingTicks == 0
         ? ChronoUnit.FOREVER.getDuration()
-        : Timing.TICK.multipliedBy(Timing.LEAVING_TICKS - leavingTicks);
+        : Timing.TICK.multipliedBy(raft.graceTicks - leavingTicks);
   }
 
   void tick() {
@@ -120,12 +123,12 @@ public final class Handover {
         .orElse(0);
   }
 
-  /** A sound leader that is being stopped has a few seconds. */
+  /** A sound leader that is being stopped has its time of grace. */
   private boolean isUrgent() {
     boolean hasTime =
         raft.isOnlyLeaving()
             && raft.condition() == Condition.SOUND
-            && leavingTicks <= Timing.LEAVING_TICKS;
+            && leavingTicks <= raft.graceTicks;
     return mustGo() && !hasTime;
   }
 

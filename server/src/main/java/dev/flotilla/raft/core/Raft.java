@@ -27,6 +27,7 @@ import dev.flotilla.wire.raft.ReplicaRecord;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.raft.VoteReply;
 import dev.flotilla.wire.raft.VoteRequest;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -110,6 +111,7 @@ public final class Raft {
   private boolean stateDiscarded;
   private int discards;
   private boolean leaving;
+  int graceTicks;
 
   /** The last leader that it heard from, if that one had no state. */
   private String statelessLeader = "";
@@ -334,9 +336,10 @@ public final class Raft {
     }
   }
 
-  /** The node is about to stop, so this replica should not lead. */
-  public void leave() {
+  /** The node is about to stop, so this replica should not lead for longer than {@code grace}. */
+  public void leave(Duration grace) {
     leaving = true;
+    graceTicks = Timing.ticksOf(grace.toMillis());
   }
 
   /** See {@code Replica.avoidLeading}. Unlike one that leaves, it still stands for election. */

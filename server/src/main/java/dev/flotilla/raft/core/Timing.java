@@ -79,8 +79,8 @@ public final class Timing {
   /** A hand-over holds back new proposals for at most this long, and two round trips. */
   static final int HANDOVER_TICKS = 5;
 
-  /** A leader that is being stopped prepares its hand-over for this long at most. */
-  public static final int LEAVING_TICKS = 35;
+  /** A leader that is starved prepares its hand-over for this long at most. */
+  static final int RELIEF_TICKS = 35;
 
   /** A lone voter that may have an old disk listens this long for members that it does not know. */
   static final int LONE_TICKS = 30;

@@ -11,7 +11,6 @@ import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.edge.http.ApiJson;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Heap;
@@ -615,7 +614,6 @@ class SocketTest {
   }
 
   @Test
-  @ExpectedToFail("the query that follows the first answer")
   void aStopFailsNoCallerWhoseAnswerIsReadBeforeTheGoodbye() {
     greet();
     var _ = rig.stop();

@@ -1,5 +1,6 @@
 package dev.flotilla.host.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.host.HostRig;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,6 +28,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Streams, while their shard's leader moves from {@code a} to {@code b}. */
 class StreamHandoffTest extends OneDatabase {
+  /** As when a stop has used its time up, or the leader is starved. */
+  private static final Duration LITTLE_GRACE = Duration.ofMillis(3_500);
+
   private static final String LONG_READ =
       "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM n LIMIT 12000000) SELECT"
           + " count(*) FROM n";
@@ -261,7 +266,7 @@ class StreamHandoffTest extends OneDatabase {
     rig.run(rig.open(database, "BEGIN IMMEDIATE"));
     CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
 
-    CompletableFuture<Void> handedOver = rig.handOver("a");
+    CompletableFuture<Void> handedOver = rig.handOver("a", LITTLE_GRACE);
     world.runFor(Duration.ofMillis(1_800));
     String open = rig.run(rig.open(neighbour, "BEGIN", INSERT)).getBaton();
     world.runFor(Duration.ofMillis(900));
@@ -281,7 +286,7 @@ class StreamHandoffTest extends OneDatabase {
     var chained = rig.send(rig.open(database, "COMMIT", "BEGIN IMMEDIATE").setBaton(baton));
     world.runFor(Duration.ofMillis(100));
 
-    world.await(rig.handOver("a"));
+    world.await(rig.handOver("a", LITTLE_GRACE));
 
     assertThat(world.await(chained).getResultsList()).allMatch(StreamResult::hasOk);
     assertThat(rig.number(database, COUNT)).isOne();
@@ -298,7 +303,7 @@ class StreamHandoffTest extends OneDatabase {
     world.runFor(Duration.ofMillis(100));
     assertThat(chained).isNotDone();
 
-    world.await(rig.handOver("a"));
+    world.await(rig.handOver("a", LITTLE_GRACE));
 
     assertThat(rig.leads("a")).isFalse();
     Query.Builder next = rig.open(database).setBaton(world.await(chained).getBaton());
@@ -308,7 +313,7 @@ class StreamHandoffTest extends OneDatabase {
 
   @Test
   void thoseThatHaveNoTimeToFinishStillTellOfTheirCommits() {
-    List<Answer> answers = answersOfALongQueueAtAStop();
+    List<Answer> answers = answersOfALongQueue(() -> rig.handOver("a", LITTLE_GRACE));
 
     assertThat(answers).allMatch(it -> it.getResults(0).hasOk());
     assertThat(answers)
@@ -319,15 +324,43 @@ class StreamHandoffTest extends OneDatabase {
   }
 
   @Test
-  @ExpectedToFail("requests that were cut short")
   void aStopCutsNoRequestShort() {
-    assertThat(
-            answersOfALongQueueAtAStop().stream().filter(it -> it.getResults(1).hasError()).count())
+    List<Answer> answers = answersOfALongQueue(() -> rig.handOver("a"));
+
+    assertThat(rig.leads("a")).isFalse();
+    assertThat(answers)
+        .filteredOn(it -> it.getResults(1).hasError())
         .as("requests that were cut short")
-        .isZero();
+        .allSatisfy(
+            it -> assertThat(it.getResults(1).getError().getCode()).isEqualTo("SQLITE_BUSY"));
   }
 
-  private List<Answer> answersOfALongQueueAtAStop() {
+  /** Each of them leaves a transaction open for 10 s, and the others wait for 30 s at most. */
+  @Test
+  void mostOfThoseAreBusyWithNoStopToo() {
+    assertThat(answersOfALongQueue(() -> completedFuture(null)))
+        .filteredOn(it -> it.getResults(1).getError().getCode().equals("SQLITE_BUSY"))
+        .hasSizeGreaterThan(190);
+  }
+
+  @Test
+  void aStopWaitsForAScriptThatHasHalfAMinuteToGo() {
+    var holder = rig.run(rig.open(database, "BEGIN IMMEDIATE"));
+    CompletableFuture<Answer> script = sendScriptThatWaitsAfterLongWork();
+
+    CompletableFuture<Void> handedOver = rig.handOver("a");
+    for (int i = 0; i < 5; i++) {
+      world.runFor(Duration.ofSeconds(5));
+      holder = rig.run(rig.open(database, COUNT).setBaton(holder.getBaton()));
+    }
+    rig.run(rig.query(database, "COMMIT").setBaton(holder.getBaton()));
+    world.await(handedOver);
+
+    assertThat(world.await(script).getResultsList()).allMatch(StreamResult::hasOk);
+    assertThat(rig.leads("a")).isFalse();
+  }
+
+  private List<Answer> answersOfALongQueue(Supplier<CompletableFuture<Void>> stop) {
     String baton = rig.run(rig.open(database, "BEGIN IMMEDIATE")).getBaton();
     List<CompletableFuture<Answer>> chained = new ArrayList<>();
     for (int i = 0; i < 200; i++) {
@@ -344,7 +377,7 @@ class StreamHandoffTest extends OneDatabase {
     rig.run(rig.query(database, "COMMIT").setBaton(baton));
     world.runUntil(() -> rig.number(database, COUNT) == chained.size());
 
-    world.await(rig.handOver("a"));
+    world.await(stop.get());
 
     return chained.stream().map(world::await).toList();
   }
