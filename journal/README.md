@@ -39,6 +39,7 @@ Each file gives the state of things when it was written, under the names that th
 - [One loop a node](one-loop-a-node.md)
 - [Loops for the clients' connections](front-loops.md)
 - [One path for lone reads](one-path-for-reads.md)
+- [Forwarding and confirming from any loop](query-links.md)
 - [The transport](transport.md)
 - [WebSocket and cursors end at the edge](websocket-at-the-edge.md)
 - [Resending a write exactly once](exactly-once.md)

@@ -486,3 +486,5 @@ A third tester, who wrote none of them, read these changes.
 | `OverrideTest.aLostDeleteAndALostBlockHoldBeforeTheFirstAnswer` | A routing replica may now start an overridden shard, so the test drops that call too. Its assertions are the same. |
 | `api-tokens.ts` | A mint with the scope `read` was refused, and now makes a narrow token. The test refuses an unknown scope instead, and `narrow-tokens.ts` has the rest. |
 | `StreamHandoffTest` | Four tests of a stop's last steps now ask for the 3.5 s that every stop used to have. `aStopCutsNoRequestShort` was expected to fail, and now allows `SQLITE_BUSY`, which those requests get with no stop too. |
+| `ConfirmationTest`, a later life of the leader | As strict. The test changes the core by hand, and now lets the driver have its turn, since an ack comes from the published role. |
+| `PlantedBug`, with query links | `ACK_FOR_ANOTHER_LEADER_COUNTS` became two bugs of one edit each, as its checks are now in two files. Three others moved with their code, and three are new. |

@@ -8,9 +8,7 @@ import dev.flotilla.edge.query.FutureAnswer;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
@@ -24,19 +22,12 @@ import org.jspecify.annotations.Nullable;
  * the node's own.
  */
 public final class ClientLoop {
-  record Reading(QueryCall.Reader reader, QueryScheduler scheduler) {
-    static Reading on(Loop loop, QueryPort port) {
-      QueryScheduler scheduler = new QueryScheduler(loop);
-      return new Reading(port.newReader(loop, scheduler), scheduler);
-    }
-  }
-
   final Queries queries;
   final LargeMessageLimiter limiter;
   final QueryMeter meter;
 
-  /** For the reads that it answers itself. Null if it is the node's loop. */
-  final @Nullable Reading reading;
+  /** For the queries that it runs or forwards itself. Null if it is the node's loop. */
+  final QueryPort.@Nullable Side side;
 
   private final NodeContext context;
   private final Bridge bridge;
@@ -58,10 +49,10 @@ public final class ClientLoop {
     this.bridge = new Bridge(context.loop(), edge.context().loop());
     this.budget = new Budget(context, pool);
     this.queries = edge.queries();
-    this.reading =
+    this.side =
         context.loop().equals(edge.context().loop())
             ? null
-            : Reading.on(context.loop(), queries.deliveries.port);
+            : queries.deliveries.port.openOn(context.loop());
     this.meter = new QueryMeter(context);
   }
 
@@ -85,7 +76,7 @@ public final class ClientLoop {
 
   /** Whether this loop has time for a query that opens a stream. */
   boolean admits(Tenant tenant) {
-    return reading == null ? nodeAdmits(tenant) : reading.scheduler().admits(tenant);
+    return side == null ? nodeAdmits(tenant) : side.scheduler().admits(tenant);
   }
 
   /** Whether the node's loop has. It is asked here, so that no query crosses only to be refused. */

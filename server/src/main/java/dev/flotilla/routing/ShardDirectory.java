@@ -46,8 +46,8 @@ public final class ShardDirectory implements ShardClient.Directory {
   private List<Placement> inOrder = List.of();
   private final Map<Integer, Placement> hints = new HashMap<>();
 
-  /** Every query looks here. Hints are left out, since they may never be published. */
-  private final IntObjectMap<Integer> eras = new IntObjectHashMap<>();
+  /** Every query looks here, on any loop. Hints are left out, since they may never be published. */
+  private volatile IntObjectMap<Integer> eras = new IntObjectHashMap<>();
 
   /** The shards that callers wait to hear of. */
   private final Set<Integer> wanted = new HashSet<>();
@@ -189,10 +189,10 @@ public final class ShardDirectory implements ShardClient.Directory {
     if (answer.getVersion() > version) {
       version = answer.getVersion();
       answer.getNodesList().forEach(context.roster()::adopt);
-      for (Placement placement : answer.getShardsList()) {
-        byShard.put(placement.getShard(), placement);
-        eras.put(placement.getShard(), Integer.valueOf(placement.getEra()));
-      }
+      IntObjectMap<Integer> next = new IntObjectHashMap<>();
+      answer.getShardsList().forEach(placement -> byShard.put(placement.getShard(), placement));
+      byShard.values().forEach(it -> next.put(it.getShard(), Integer.valueOf(it.getEra())));
+      eras = next;
       inOrder = List.copyOf(byShard.values());
     }
   }

@@ -109,6 +109,13 @@ public final class Buffer {
     return shared;
   }
 
+  /**
+   * The bytes of {@code other}, which is then used again: copied here if they are few, or taken.
+   */
+  public Buffer keep(Buffer other) {
+    return other.size > Pool.KEPT_BYTES ? other.take() : clear().put(other.array, 0, other.size);
+  }
+
   /** A copy. */
   public ByteString toByteString() {
     return ByteString.copyFrom(array, 0, size);

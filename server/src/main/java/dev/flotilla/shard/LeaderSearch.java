@@ -64,12 +64,24 @@ public abstract class LeaderSearch {
   protected abstract void giveUp(Failure failure);
 
   public final void start(int shard, long nowNanos, long deadlineNanos) {
+    startSentTo("", shard, nowNanos, deadlineNanos);
+    begin(nowNanos);
+  }
+
+  /**
+   * Starts with a sending that the caller makes itself. Only this may be called on another loop.
+   */
+  public final void startSentTo(String member, int shard, long nowNanos, long deadlineNanos) {
     this.shard = shard;
     this.unreachable.clear();
     this.halt = "";
     this.searchStartNanos = nowNanos;
     this.deadlineNanos = deadlineNanos;
-    begin(nowNanos);
+    this.membersTried = 0;
+    this.redirected = false;
+    this.node = member;
+    this.through = "";
+    this.sentNanos = nowNanos;
   }
 
   public final void onAnswered() {

@@ -3,8 +3,6 @@ package dev.flotilla.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.runtime.Loop;
-import io.netty.util.collection.IntObjectHashMap;
-import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -13,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The member of each shard that last answered as its leader, and the calls that wait for one. */
@@ -31,7 +30,9 @@ final class Leaders {
   private record Way(String follower, long workedNanos) {}
 
   private final Loop loop;
-  private final IntObjectMap<String> byShard = new IntObjectHashMap<>();
+
+  /** Any thread may read it. */
+  private final Map<Integer, String> byShard = new ConcurrentHashMap<>();
 
   /** By shard, the calls that have asked every member in vain. */
   private final Map<Integer, Deque<LeaderSearch>> waiting = new HashMap<>();

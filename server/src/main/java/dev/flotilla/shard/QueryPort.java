@@ -1,7 +1,5 @@
 package dev.flotilla.shard;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.protocol.QueryCall;
@@ -9,18 +7,15 @@ import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.runtime.Pool;
-import dev.flotilla.transport.Network;
+import dev.flotilla.shard.QueryEntrance.Line;
+import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Where queries enter a node's host: by a plain call from its own edge, and in flat frames from the
@@ -32,36 +27,44 @@ public final class QueryPort {
     LeaderAck leaderAck(int shard, String leader);
   }
 
+  /** Makes the reader of one loop. */
+  public interface ReaderSource {
+    QueryCall.Reader on(Loop loop, QueryScheduler scheduler, LoopNetwork network);
+  }
+
+  /** A loop beside the node's, which takes queries from its own clients and from other nodes. */
+  public record Side(QueryScheduler scheduler, QueryCall.Reader reader, LoopNetwork network) {}
+
   private final NodeContext context;
   private final QueryScheduler scheduler;
   private final EdgeInquiries inquiries;
-  private final QueryCodec codec = new QueryCodec();
-  private final Pool<Remote> pool = new Pool<>(Remote::new);
+
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
 
   private Followers followers = (_, _) -> LeaderAck.getDefaultInstance();
-  private BiFunction<Loop, QueryScheduler, QueryCall.Reader> readers =
-      (_, _) -> QueryCall.Reader.NONE;
+  private ReaderSource readers = (_, _, _) -> QueryCall.Reader.NONE;
   private BooleanSupplier isCatchingUp = () -> false;
   private QueryCall.Reader reader = QueryCall.Reader.NONE;
+  private final QueryEntrance entrance;
 
   public QueryPort(NodeContext context) {
     this.context = context;
     this.scheduler = new QueryScheduler(context.loop());
     this.inquiries = new EdgeInquiries(context.network());
+    this.entrance = entrance(new Line(context.loop(), scheduler), call -> reader.tryRead(call));
   }
 
   public void serve(QueryCall.Handler handler) {
     host = handler;
-    context.network().serveFlat(ShardCalls.QUERY, remote(/* mayUseCopy= */ false));
+    context.network().serveFlat(ShardCalls.QUERY, entrance.handler(/* mayUseCopy= */ false));
     context.network().serveFlat(ShardCalls.DETOUR, this::onDetour);
   }
 
   /** Lets each of the node's loops answer reads. */
-  public void serveReads(BiFunction<Loop, QueryScheduler, QueryCall.Reader> source) {
+  public void serveReads(ReaderSource source) {
     readers = source;
-    reader = source.apply(context.loop(), scheduler);
-    context.network().serveFlat(ReadCalls.READ, remote(/* mayUseCopy= */ true));
+    reader = source.on(context.loop(), scheduler, LoopNetwork.NONE);
+    context.network().serveFlat(ReadCalls.READ, entrance.handler(/* mayUseCopy= */ true));
   }
 
   public void watchCatchUp(BooleanSupplier isUnderWay) {
@@ -79,14 +82,23 @@ public final class QueryPort {
     followers = replicas;
   }
 
-  /** For a query that is being sent to {@code leader}, which may then answer it with no round. */
+  /**
+   * For a query that is being sent to {@code leader}, which may then answer it with no round. For
+   * any thread.
+   */
   public LeaderAck leaderAck(int shard, String leader) {
     return followers.leaderAck(shard, leader);
   }
 
-  /** For a loop that serves clients. */
-  public QueryCall.Reader newReader(Loop loop, QueryScheduler itsScheduler) {
-    return readers.apply(loop, itsScheduler);
+  /** Call it once for each loop that serves clients, unless that is the node's. */
+  public Side openOn(Loop loop) {
+    QueryScheduler itsScheduler = new QueryScheduler(loop);
+    LoopNetwork network = context.network().openOn(loop);
+    QueryCall.Reader itsReader = readers.on(loop, itsScheduler, network);
+    QueryEntrance its = entrance(new Line(loop, itsScheduler), itsReader);
+    network.serveFlat(ShardCalls.QUERY, its.handler(/* mayUseCopy= */ false));
+    network.serveFlat(ReadCalls.READ, its.handler(/* mayUseCopy= */ true));
+    return new Side(itsScheduler, itsReader, network);
   }
 
   /** That of the node's own loop. */
@@ -115,72 +127,8 @@ public final class QueryPort {
     Detours.passOn(context, detour, replies, tag);
   }
 
-  private Network.FlatHandler remote(boolean mayUseCopy) {
-    return (from, request, replies, tag) -> onRemote(mayUseCopy, from, request, replies, tag);
-  }
-
-  private void onRemote(boolean mayUseCopy, String from, Buffer request, Replies replies, long tag)
-      throws IOException {
-    Remote call = pool.take();
-    codec.read(from, request, call);
-    call.replies = replies;
-    call.tag = tag;
-    call.mayUseCopy = mayUseCopy;
-    call.isBacklogged = false;
-    call.triedOn = null;
-    if (!call.continuesStream() && !scheduler.admitsForwarded(call)) {
-      call.fail(QueryScheduler.OVERLOADED);
-    } else if (!reader.tryRead(call)) {
-      scheduler.submit(call, context.loop().nanoTime());
-    }
-  }
-
-  private final class Remote extends QueryCall implements QueryScheduler.Entry {
-    private @Nullable Replies replies;
-    private long tag;
-
-    @Override
-    public boolean continuesStream() {
-      return !baton.isEmpty();
-    }
-
-    @Override
-    public void run() {
-      passOn();
-    }
-
-    /** The edge that has followed a plan sends the read to its leader by itself. */
-    @Override
-    public void passOn() {
-      if (mayUseCopy) {
-        super.passOn();
-      } else {
-        host.handle(this);
-      }
-    }
-
-    @Override
-    public void refuse(Failure overloaded) {
-      fail(overloaded);
-    }
-
-    @Override
-    public void succeed(Buffer answer) {
-      end().answer(tag, account(), answer);
-    }
-
-    @Override
-    public void fail(Failure failure) {
-      end().fail(tag, failure);
-    }
-
-    private Replies end() {
-      Replies way = requireNonNull(replies, "a query has ended twice");
-      replies = null;
-      if (requests.array().length <= Pool.KEPT_BYTES) {
-        pool.give(this);
-      }
-      return way;
-    }
+  private QueryEntrance entrance(Line line, QueryCall.Reader itsReader) {
+    return new QueryEntrance(
+        line, new Line(context.loop(), scheduler), itsReader, call -> host.handle(call));
   }
 }

@@ -29,7 +29,10 @@ public final class ShardClient {
     /** Every shard that is known now, in order of number. */
     List<Placement> known();
 
-    /** The latest era that the catalog is known to have published for the shard, or 0. */
+    /**
+     * The latest era that the catalog is known to have published for the shard, or 0. For any
+     * thread.
+     */
     default int era(int shard) {
       return known().stream()
           .filter(placement -> placement.getShard() == shard)
@@ -69,7 +72,7 @@ public final class ShardClient {
     this.leaders = new Leaders(context.loop());
   }
 
-  /** The member that last answered as the shard's leader, or empty. */
+  /** The member that last answered as the shard's leader, or empty. For any thread. */
   public String lastLeader(int shard) {
     return Strings.nullToEmpty(leaders.of(shard));
   }

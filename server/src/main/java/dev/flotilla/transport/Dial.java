@@ -2,6 +2,7 @@ package dev.flotilla.transport;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.netty.NettyLoop;
+import dev.flotilla.transport.socket.DelayLine;
 import dev.flotilla.wire.transport.Hello;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
@@ -23,8 +24,23 @@ final class Dial implements FrameSocket.Owner {
   /** A fresh attempt finds a healed network sooner than the kernel's ever slower retries would. */
   private static final int CONNECT_TIMEOUT_MILLIS = 1_000;
 
+  /** Whom it is for. */
+  interface Listener {
+    default void onConnected(long roundTripNanos) {}
+
+    default void onRefused() {}
+
+    void onOpen(FrameSocket opened);
+
+    default void onHeard() {}
+
+    void onFrame(FrameSocket from, byte kind, long tag, int method, Buffer body) throws IOException;
+
+    void onLost(String reason);
+  }
+
   private final LocalEnd endpoint;
-  private final Link link;
+  private final Listener link;
   private final Hello hello;
   private final @Nullable Duration addedRoundTrip;
   private @Nullable DelayLine delay;
@@ -32,7 +48,7 @@ final class Dial implements FrameSocket.Owner {
   private boolean trusted;
   private boolean abandoned;
 
-  Dial(LocalEnd endpoint, Link link, Hello hello) {
+  Dial(LocalEnd endpoint, Listener link, Hello hello) {
     this.endpoint = endpoint;
     this.link = link;
     this.hello = hello;

@@ -6,6 +6,12 @@ import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.netty.DirectSocket;
+import dev.flotilla.runtime.netty.NettyLoop;
+import dev.flotilla.transport.socket.CongestionControl;
+import dev.flotilla.transport.socket.DelayLine;
+import dev.flotilla.transport.socket.Remainder;
+import dev.flotilla.transport.socket.SocketBuffers;
+import dev.flotilla.transport.socket.TlsRecords;
 import dev.flotilla.wire.transport.Levels;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -18,6 +24,8 @@ import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +55,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   static final byte LEVEL = 11;
 
   static final int HEADER_BYTES = 15;
-  static final String CLOSED = "the connection was closed";
+
   private static final int MAX_HANDSHAKE_BYTES = 1024;
   private static final int READS_PER_TURN = 16;
 
@@ -72,6 +80,21 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     void onClosed(String reason);
   }
 
+  /** A trusted connection that has reached another loop. */
+  record Moved(Channel channel, @Nullable TlsRecords tls, Duration delay) {
+    FrameSocket resume(LocalEnd endpoint, Owner owner) {
+      if (delay.isPositive()) {
+        DelayLine.install(endpoint.loop(), channel, delay);
+      }
+      FrameSocket next = new FrameSocket(endpoint, channel, owner);
+      next.tls = tls == null ? null : tls.moveTo(next.buffers, next);
+      next.trusted = true;
+      next.hasMoved = true;
+      channel.pipeline().addLast(next);
+      return next;
+    }
+  }
+
   private final LocalEnd endpoint;
   private final Channel channel;
   private final Owner owner;
@@ -85,6 +108,9 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
 
   private boolean trusted;
   private boolean closed;
+
+  /** It has left the node's {@link LevelExchange}, so its owner sees to levels. */
+  private boolean hasMoved;
 
   FrameSocket(LocalEnd endpoint, Channel channel, Owner owner) {
     this.endpoint = endpoint;
@@ -114,6 +140,46 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   /** Lifts the tiny limit that holds until the peer has proved who it is. */
   void trust() {
     trusted = true;
+  }
+
+  /**
+   * Ends this object, and has {@code onMoved} go on with the connection on {@code target}, unless
+   * it breaks first. What arrives before then is lost, so the peer must wait for a frame.
+   *
+   * @param onEnded runs on any thread once the socket has closed
+   */
+  void moveTo(NettyLoop target, Consumer<Moved> onMoved, Runnable onEnded) {
+    writer.flush();
+    closed = true;
+    endpoint.handshake().levels.onClosed(this);
+    channel.closeFuture().addListener(_ -> onEnded.run());
+    // In a task, since this is called from within a read.
+    endpoint
+        .loop()
+        .execute(() -> {
+          if (channel.isOpen()) {
+            channel.pipeline().remove(this);
+            partOfFrame.clear();
+            Moved moved = new Moved(channel, tls, DelayLine.remove(channel));
+            channel
+                .deregister()
+                .addListener(_ -> target.execute(() -> register(target, moved, onMoved)));
+          }
+        });
+  }
+
+  private static void register(NettyLoop target, Moved moved, Consumer<Moved> onMoved) {
+    target
+        .group()
+        .register(moved.channel)
+        .addListener(outcome ->
+            target.runOrHalt(() -> {
+              if (outcome.isSuccess() && moved.channel.isOpen()) {
+                onMoved.accept(moved);
+              } else if (moved.tls != null) {
+                moved.tls.close();
+              }
+            }));
   }
 
   /** Sends as the lane asks. */
@@ -279,7 +345,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   }
 
   private void deliver(byte kind, long tag, int method, Buffer body) throws IOException {
-    if (kind == LEVEL && trusted) {
+    if (kind == LEVEL && trusted && !hasMoved) {
       endpoint.handshake().levels.onAnnounced(this, Messages.parse(Levels.parser(), body));
     } else {
       owner.onFrame(kind, tag, method, body);
@@ -304,9 +370,11 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    endpoint.handshake().levels.onClosed(this);
+    if (!hasMoved) {
+      endpoint.handshake().levels.onClosed(this);
+    }
     parts.clear();
-    end(CLOSED);
+    end(TlsRecords.CLOSED);
     partOfFrame.clear();
     if (tls != null) {
       tls.close();

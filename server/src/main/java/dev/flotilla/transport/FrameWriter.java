@@ -3,6 +3,7 @@ package dev.flotilla.transport;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transport.SendQueue.Message;
+import dev.flotilla.transport.socket.SocketBuffers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;

@@ -52,14 +52,14 @@ final class Handshake {
     record = published;
   }
 
-  Hello hello(String peer, Method.Lane lane) {
+  Hello hello(String peer, String lane) {
     Hello.Builder hello =
         record == null ? Hello.newBuilder() : Hello.newBuilder().setRecord(record);
     return hello
         .setVersion(VERSION)
         .setFrom(self)
         .setTo(peer)
-        .setLane(lane.name())
+        .setLane(lane)
         .setNonce(nonce())
         .setLevels(levels.own())
         .build();

@@ -4,7 +4,9 @@ import com.google.common.base.Enums;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.socket.DelayLine;
 import dev.flotilla.wire.transport.Hello;
+import dev.flotilla.wire.transport.Levels;
 import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
 import io.netty.channel.Channel;
@@ -23,7 +25,7 @@ final class Inbound implements FrameSocket.Owner {
    * While a frame is arriving, a sign of life goes back this often. A ping cannot do that job
    * alone, because it may be queued behind a large message.
    */
-  private static final long ALIVE_NANOS = Duration.ofMillis(100).toNanos();
+  static final long ALIVE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** For one-way messages, which are mostly heartbeats. {@link Link} waits a little longer. */
   private static final long ONE_WAY_ALIVE_NANOS = Duration.ofMillis(250).toNanos();
@@ -36,6 +38,9 @@ final class Inbound implements FrameSocket.Owner {
   private record AwaitingHello() implements State {}
 
   private record AwaitingProof(Hello hello, Welcome welcome) implements State {}
+
+  /** The dialler of a {@link QueryLink} speaks again once it has moved its end. */
+  private record AwaitingMove(Hello hello) implements State {}
 
   private record Trusted(String peer) implements State {}
 
@@ -96,17 +101,28 @@ final class Inbound implements FrameSocket.Owner {
             .handshake()
             .levels
             .join(connection, hello.getFrom(), hello.getLevels(), welcome.getLevels());
-        handshakeTimer.cancel();
-        connection.trust();
-        Enums.getIfPresent(Method.Lane.class, hello.getLane())
-            .toJavaUtil()
-            .ifPresent(connection::suit);
-        state = new Trusted(hello.getFrom());
-        calls = new OpenCalls(hello.getFrom());
-        onTrusted.accept(hello, this);
+        if (hello.getLane().equals(QueryLink.LANE)) {
+          state = new AwaitingMove(hello);
+        } else {
+          trust(hello);
+        }
       }
-      case AwaitingHello _, AwaitingProof _ -> throw new IOException("it skipped the handshake");
+      case AwaitingMove(Hello hello) when kind == FrameSocket.LEVEL -> {
+        endpoint.handshake().levels.agree(hello.getFrom(), Messages.parse(Levels.parser(), body));
+        trust(hello);
+      }
+      case AwaitingHello _, AwaitingProof _, AwaitingMove _ ->
+          throw new IOException("it skipped the handshake");
     }
+  }
+
+  private void trust(Hello hello) {
+    handshakeTimer.cancel();
+    connection.trust();
+    Enums.getIfPresent(Method.Lane.class, hello.getLane()).toJavaUtil().ifPresent(connection::suit);
+    state = new Trusted(hello.getFrom());
+    calls = new OpenCalls(hello.getFrom());
+    onTrusted.accept(hello, this);
   }
 
   private void onHello(Hello hello) throws IOException {

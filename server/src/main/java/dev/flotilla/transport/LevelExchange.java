@@ -28,6 +28,12 @@ final class LevelExchange {
     level.onRaised(() -> new LinkedHashMap<>(connections).forEach(this::announce));
   }
 
+  /** For any thread. */
+  int current() {
+    return level.get();
+  }
+
+  /** For any thread. */
   Levels own() {
     Release release = level.release();
     return Levels.newBuilder()
@@ -55,8 +61,13 @@ final class LevelExchange {
   void onAnnounced(FrameSocket connection, Levels theirs) throws IOException {
     Remote known = connections.get(connection);
     if (known != null) {
-      agree(new Remote(known.name(), theirs));
+      agree(known.name(), theirs);
     }
+  }
+
+  /** Takes a peer's level, or throws if the two cannot run together. */
+  void agree(String peer, Levels theirs) throws IOException {
+    agree(new Remote(peer, theirs));
   }
 
   void onClosed(FrameSocket connection) {

@@ -18,11 +18,11 @@ import org.jspecify.annotations.Nullable;
  * <p>A silent peer's calls fail, but its connections stay open. It may only be busy, and new
  * handshakes would make it busier still.
  */
-final class Link {
-  private static final String SILENT = "it has fallen silent";
+final class Link implements Dial.Listener {
+  static final String SILENT = "it has fallen silent";
 
-  private static final int PING_TICKS = 2;
-  private static final int DOUBT_TICKS = 5;
+  static final int PING_TICKS = 2;
+  static final int DOUBT_TICKS = 5;
   static final int SILENT_TICKS = 14;
 
   /** Each handshake that fails in a row gives the next this much longer, and a longer pause. */
@@ -38,9 +38,9 @@ final class Link {
   private static final int PROBE_TICKS = 10;
 
   /** It is closed after this long, since a proxy may acknowledge bytes that it cannot deliver. */
-  private static final int MAX_SUSPENDED_TICKS = 100;
+  static final int MAX_SUSPENDED_TICKS = 100;
 
-  private static final int MAX_MESSAGES = 1 << 16;
+  static final int MAX_MESSAGES = 1 << 16;
 
   private sealed interface Held {}
 
@@ -72,12 +72,14 @@ final class Link {
   private int suspendedTicks;
 
   /** A distant peer is allowed its round trip on top of each limit. */
-  private int roundTripTicks;
+  private volatile int roundTripTicks;
 
   /** The dial has a socket, so it costs the peer work. A refused or lost one costs it none. */
   private boolean shakingHands;
 
   private int failedHandshakes;
+  private volatile boolean isSound;
+  private volatile int failures;
 
   Link(LocalEnd endpoint, Watch watch, Peer peer, Method.Lane lane) {
     this.endpoint = endpoint;
@@ -92,6 +94,21 @@ final class Link {
     return capacityBytes >= 0
         && held.size() + calls.size() < MAX_MESSAGES
         && (connection == null || connection.hasRoom(account, bytes, capacityBytes));
+  }
+
+  /** Whether it is open, and neither it nor its peer is in doubt. For any thread. */
+  boolean isSound() {
+    return isSound;
+  }
+
+  /** How often it has failed its calls. For any thread. */
+  int failures() {
+    return failures;
+  }
+
+  /** For any thread. */
+  int roundTripTicks() {
+    return roundTripTicks;
   }
 
   boolean wasHeardLately() {
@@ -165,7 +182,7 @@ final class Link {
   void dial() {
     if (dial == null) {
       silentTicks = 0;
-      dial = new Dial(endpoint, this, endpoint.handshake().hello(peer.name(), lane));
+      dial = new Dial(endpoint, this, endpoint.handshake().hello(peer.name(), lane.name()));
       dial.start(peer.address());
       peer.watch();
     }
@@ -194,6 +211,7 @@ final class Link {
   private void watch(FrameSocket open) {
     if (isWaiting()) {
       silentTicks++;
+      isSound = !isInDoubt();
     }
     if (silentTicks >= SILENT_TICKS + roundTripTicks) {
       onSilence();
@@ -227,6 +245,7 @@ final class Link {
   /** The peer is down. The link stays in doubt until it is heard, even if the peer comes back. */
   void suspend(String reason) {
     stopConnecting();
+    countFailure();
     if (connection != null) {
       unacknowledged = true;
       silentTicks = DOUBT_TICKS + roundTripTicks;
@@ -250,14 +269,16 @@ final class Link {
     }
   }
 
-  void onConnected(long roundTripNanos) {
+  @Override
+  public void onConnected(long roundTripNanos) {
     roundTripTicks = (int) Math.min(roundTripNanos / NettyNetwork.TICK.toNanos(), SILENT_TICKS);
     silentTicks = 0;
     shakingHands = true;
     peer.setCutOff(false);
   }
 
-  void onOpen(FrameSocket opened) {
+  @Override
+  public void onOpen(FrameSocket opened) {
     connection = opened;
     shakingHands = false;
     failedHandshakes = 0;
@@ -267,7 +288,8 @@ final class Link {
   }
 
   /** A peer that is down must do more than speak: it must show that it hears this node. */
-  void onHeard() {
+  @Override
+  public void onHeard() {
     if (peer.isDown()) {
       return;
     }
@@ -275,12 +297,17 @@ final class Link {
     lastHeardTick = watch.ticks();
     suspendedTicks = 0;
     silentTicks = 0;
+    if (!isSound) {
+      isSound = true;
+    }
     if (!held.isEmpty()) {
       takeHeld().forEach(this::release);
     }
   }
 
-  void onFrame(FrameSocket from, byte kind, long tag, int method, Buffer body) throws IOException {
+  @Override
+  public void onFrame(FrameSocket from, byte kind, long tag, int method, Buffer body)
+      throws IOException {
     switch (kind) {
       case FrameSocket.CALL ->
           endpoint.handlers().handle(peer.name(), method, body, new Answers(endpoint, from), tag);
@@ -293,7 +320,8 @@ final class Link {
     }
   }
 
-  void onLost(String reason) {
+  @Override
+  public void onLost(String reason) {
     failedHandshakes = shakingHands ? Math.min(failedHandshakes + 1, MAX_FAILED_HANDSHAKES) : 0;
     if (connection != null) {
       peer.redialSoon();
@@ -304,15 +332,23 @@ final class Link {
     close(reason);
   }
 
-  void onRefused() {
+  @Override
+  public void onRefused() {
     peer.onRefused();
   }
 
   /** Drops the connection, and fails all that waited on it. */
   void close(String reason) {
     hangUp();
+    countFailure();
     refuseHeld(reason);
     calls.failAll(reason);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes it.
+  private void countFailure() {
+    isSound = false;
+    failures++;
   }
 
   private void hangUp() {

@@ -8,7 +8,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What all the connections of one node share.
+ * What all the connections of one loop share.
  *
  * @param addedRoundTrips by the name of each peer whose distance is imitated
  * @param arriving the memory for accounts' messages that have come in part
@@ -27,4 +27,18 @@ record LocalEnd(
     Buffer outgoing) {
   /** A connection with more than this waiting for its socket turns messages away. */
   static final long MAX_BACKLOG_BYTES = 64 << 20;
+
+  /** The same node, for the connections that are moved to another loop. */
+  LocalEnd on(NettyLoop other, Handlers itsHandlers) {
+    return new LocalEnd(
+        other,
+        tls,
+        handshake,
+        itsHandlers,
+        Map.of(),
+        maxMessageBytes,
+        arriving,
+        new Buffer(),
+        new Buffer());
+  }
 }

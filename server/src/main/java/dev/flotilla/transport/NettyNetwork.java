@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FleetLevel;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transport.Network.Handler;
 import dev.flotilla.transport.Network.Listener;
@@ -48,6 +49,7 @@ public final class NettyNetwork implements Network {
   private final Map<String, Peer> peers = new LinkedHashMap<>();
   private final Watch watch = new Watch(peers.values());
   private final OpenCalls ownCalls;
+  private final QueryLinks queryLinks;
   private Consumer<NodeRecord> onIntroduced = _ -> {};
 
   /** Makes no connection until one is needed. */
@@ -74,6 +76,7 @@ public final class NettyNetwork implements Network {
             new FairPool((long) ARRIVING_MESSAGES * maxMessageBytes),
             new Buffer(),
             new Buffer());
+    this.queryLinks = new QueryLinks(self, endpoint, peers, metrics);
 
     metrics.gauge(
         "flotilla.transport.peers.down",
@@ -136,7 +139,8 @@ public final class NettyNetwork implements Network {
     }
     channel.pipeline().addLast(connection);
     strangers.add(connection);
-    channel.closeFuture().addListener(_ -> strangers.remove(connection));
+    // The connection may have moved to another loop by then.
+    channel.closeFuture().addListener(_ -> loop.execute(() -> strangers.remove(connection)));
   }
 
   @Override
@@ -170,6 +174,12 @@ public final class NettyNetwork implements Network {
   public boolean isAboutToSend(String node, Method.Lane lane) {
     Peer peer = peers.get(node);
     return peer != null && peer.isAboutToSend(lane);
+  }
+
+  @Override
+  public LoopNetwork openOn(Loop other) {
+    loop.checkOwner();
+    return queryLinks.open((NettyLoop) other);
   }
 
   @Override
@@ -253,6 +263,8 @@ public final class NettyNetwork implements Network {
     Peer peer = peers.get(hello.getFrom());
     if (peer == null) {
       inbound.connection().abort();
+    } else if (hello.getLane().equals(QueryLink.LANE)) {
+      queryLinks.onAccepted(peer, inbound.connection());
     } else {
       peer.onAccepted(hello.getLane(), inbound);
     }

@@ -3,6 +3,7 @@ package dev.flotilla.transport;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -52,6 +53,9 @@ public interface Network extends Caller {
 
   /** Whether a small packet leaves on that lane in this turn, which a message could share. */
   boolean isAboutToSend(String node, Method.Lane lane);
+
+  /** The connections of another of this node's loops. Ask once for each. */
+  LoopNetwork openOn(Loop other);
 
   /** Only other nodes can call it. */
   void serveFlat(Method<?, ?> method, FlatHandler handler);

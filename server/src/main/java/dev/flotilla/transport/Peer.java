@@ -24,6 +24,9 @@ final class Peer {
   /** A peer that is down is dialled often for this long after it was last missed. */
   private static final int MISSED_TICKS = 20;
 
+  /** The peer's {@link QueryLink}s are used only while this is sound, and fail with it. */
+  final Link requests;
+
   private final LocalEnd endpoint;
   private final Watch watch;
   private final String name;
@@ -43,7 +46,7 @@ final class Peer {
   private boolean isCutOff;
 
   private boolean isWatched;
-  private boolean hasLeft;
+  private volatile boolean hasLeft;
   private int ticksSinceRedial;
 
   /** When it went down, or a message was last meant for it. */
@@ -54,6 +57,7 @@ final class Peer {
     this.watch = watch;
     this.name = name;
     this.address = address;
+    this.requests = new Link(endpoint, watch, this, Lane.REQUEST);
   }
 
   String name() {
@@ -74,6 +78,11 @@ final class Peer {
     trouble = "it has left the fleet";
     links.values().forEach(link -> link.close("it has left the fleet"));
     acceptedByLane.values().forEach(inbound -> inbound.close("it has left the fleet"));
+  }
+
+  /** For any thread. */
+  boolean hasLeft() {
+    return hasLeft;
   }
 
   boolean isDown() {
@@ -268,7 +277,7 @@ final class Peer {
   private Link link(Lane lane) {
     Link link = links.get(lane);
     if (link == null) {
-      link = new Link(endpoint, watch, this, lane);
+      link = lane == Lane.REQUEST ? requests : new Link(endpoint, watch, this, lane);
       links.put(lane, link);
     }
     return link;

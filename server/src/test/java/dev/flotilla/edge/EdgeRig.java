@@ -120,7 +120,7 @@ public final class EdgeRig {
 
   /** Gives the client loops that are made from now on a way to answer reads themselves. */
   public void readWith(QueryCall.Reader reader) {
-    port.serveReads((_, _) -> reader);
+    port.serveReads((_, _, _) -> reader);
   }
 
   /** Closes a connection, and checks that the edge then holds no memory for any client. */

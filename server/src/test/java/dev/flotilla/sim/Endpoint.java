@@ -3,6 +3,8 @@ package dev.flotilla.sim;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -11,6 +13,7 @@ import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.storage.Records;
+import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
@@ -30,12 +33,15 @@ import java.util.function.Consumer;
 
 /** One process's end of the simulated network. Messages are immutable, so they are not copied. */
 final class Endpoint implements Network {
+  private static final int NODE_LOOP = -1;
+
   private final SimNetwork network;
   private final Machine machine;
   private final SimLoop loop;
   private final Map<Integer, Handler<?, ?>> handlers = new HashMap<>();
   private final Map<Integer, Listener<?>> listeners = new HashMap<>();
   private final List<Consumer<String>> goneListeners = new ArrayList<>();
+  private final List<Side> sides = new ArrayList<>();
 
   Endpoint(SimNetwork network, Machine machine, SimLoop loop) {
     this.network = network;
@@ -50,6 +56,12 @@ final class Endpoint implements Network {
   @Override
   public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request, Duration timeout) {
+    return call(node, method, request, timeout, NODE_LOOP);
+  }
+
+  /** {@code side} is the number of the calling loop, and chooses the one where the call arrives. */
+  private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+      String node, Method<Q, A> method, Q request, Duration timeout, int side) {
     loop.checkOwner();
     if (!network.hasMachine(node)) {
       return failedFuture(Code.UNREACHABLE.because(node + " has never been started"));
@@ -63,7 +75,7 @@ final class Endpoint implements Network {
       link.breakConnection(method.lane());
     } else {
       Endpoint peer = link.peer().endpoint();
-      Runnable arrival = afterLevel(peer, () -> peer.answer(this, method, request, call));
+      Runnable arrival = afterLevel(peer, () -> peer.answer(this, method, request, call, side));
       if (network.holdsBack(message, () -> peer.loop().receive(arrival))) {
         link.breakConnection(method.lane());
       } else {
@@ -76,13 +88,22 @@ final class Endpoint implements Network {
   /** The bytes cross as the message that they spell, so that a test can look at it. */
   @Override
   public void call(String node, dev.flotilla.transport.Call call) {
+    call(node, call, NODE_LOOP);
+  }
+
+  private void call(String node, dev.flotilla.transport.Call call, int side) {
+    Loop caller = side == NODE_LOOP ? loop : sides.get(side).itsLoop;
     Buffer request = new Buffer();
     call.writeRequest(request);
     network.charge(call.method(), call.account());
     callParsed(
-            node, call.method(), request, Duration.ofNanos(call.deadlineNanos() - loop.nanoTime()))
+            node,
+            call.method(),
+            request,
+            Duration.ofNanos(call.deadlineNanos() - loop.nanoTime()),
+            side)
         .whenComplete((answer, thrown) ->
-            loop.execute(() -> {
+            caller.execute(() -> {
               if (thrown != null) {
                 call.onFailure(Failure.of(thrown));
                 return;
@@ -98,13 +119,20 @@ final class Endpoint implements Network {
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> callParsed(
-      String node, Method<Q, A> method, Buffer request, Duration timeout) {
-    return call(node, method, Records.parse(method.request(), request.toByteString()), timeout);
+      String node, Method<Q, A> method, Buffer request, Duration timeout, int side) {
+    return call(
+        node, method, Records.parse(method.request(), request.toByteString()), timeout, side);
   }
 
   @Override
   public boolean isAboutToSend(String node, Lane lane) {
     return network.link(machine, node).hasJustSent(lane);
+  }
+
+  @Override
+  public LoopNetwork openOn(Loop other) {
+    sides.add(new Side(other, sides.size()));
+    return sides.getLast();
   }
 
   @Override
@@ -119,15 +147,20 @@ final class Endpoint implements Network {
         (from, request) -> {
           FutureReplies<A> replies =
               new FutureReplies<>(network, method, new CompletableFuture<>());
-          Buffer bytes = Buffer.of(request);
-          try {
-            handler.handle(from, bytes, replies, 0);
-          } catch (IOException e) {
-            throw new UncheckedIOException(e);
-          }
-          spoil(bytes);
+          handleFlat(handler, from, request, replies);
           return replies.result();
         });
+  }
+
+  private static void handleFlat(
+      FlatHandler handler, String from, MessageLite request, Replies replies) {
+    Buffer bytes = Buffer.of(request);
+    try {
+      handler.handle(from, bytes, replies, 0);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    spoil(bytes);
   }
 
   /** The real network uses its buffers again. */
@@ -237,9 +270,11 @@ final class Endpoint implements Network {
   }
 
   private <Q extends MessageLite, A extends MessageLite> void answer(
-      Endpoint caller, Method<Q, A> method, Q request, Call<A> call) {
+      Endpoint caller, Method<Q, A> method, Q request, Call<A> call, int side) {
     String from = caller.machine.name();
-    handle(from, method, request)
+    (side == NODE_LOOP || sides.isEmpty()
+            ? handle(from, method, request)
+            : sides.get(side % sides.size()).handle(from, method, request))
         .whenComplete((answer, thrown) -> {
           Failure failure = thrown == null ? null : Failure.of(thrown);
           if (loop.isStopped()) {
@@ -269,6 +304,65 @@ final class Endpoint implements Network {
       return handler.handle(from, request);
     } catch (RuntimeException thrown) {
       return failedFuture(thrown);
+    }
+  }
+
+  /**
+   * The connections of a further loop. They share the fate of the node's own for requests, and
+   * their calls pass those as far as the loops at both ends fall behind.
+   */
+  private final class Side implements LoopNetwork {
+    /** So that some calls to each peer take the node's connections. */
+    private static final int MISSES_BEFORE_A_DIAL = 2;
+
+    private final Loop itsLoop;
+    private final int number;
+    private final Map<Integer, FlatHandler> served = new HashMap<>();
+    private final Multiset<String> misses = HashMultiset.create();
+
+    Side(Loop itsLoop, int number) {
+      this.itsLoop = itsLoop;
+      this.number = number;
+    }
+
+    @Override
+    public boolean isOpen(String node) {
+      itsLoop.checkOwner();
+      if (machine.context().level().get() < LEVEL
+          || !network.hasMachine(node)
+          || !network.link(machine, node).isBelievedToWork()) {
+        misses.setCount(node, 0);
+        return false;
+      }
+      return misses.add(node, 1) >= MISSES_BEFORE_A_DIAL;
+    }
+
+    @Override
+    public void call(String node, dev.flotilla.transport.Call call) {
+      itsLoop.checkOwner();
+      loop.runAs(loop, () -> Endpoint.this.call(node, call, number));
+    }
+
+    @Override
+    public boolean isAboutToSend(String node) {
+      return network.hasMachine(node) && Endpoint.this.isAboutToSend(node, Lane.REQUEST);
+    }
+
+    @Override
+    public void serveFlat(Method<?, ?> method, FlatHandler handler) {
+      checkState(served.put(method.number(), handler) == null, "%s is served", method.name());
+    }
+
+    <A extends MessageLite> CompletableFuture<A> handle(
+        String from, Method<?, A> method, MessageLite request) {
+      FutureReplies<A> replies = new FutureReplies<>(network, method, new CompletableFuture<>());
+      FlatHandler handler = served.get(method.number());
+      if (handler == null) {
+        replies.fail(0, Code.UNREACHABLE.because("that loop does not serve " + method.name()));
+      } else {
+        itsLoop.execute(() -> handleFlat(handler, from, request, replies));
+      }
+      return replies.result();
     }
   }
 

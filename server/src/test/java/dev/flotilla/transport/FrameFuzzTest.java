@@ -57,7 +57,7 @@ class FrameFuzzTest {
 
   @Test
   void aStrangerWhoReplaysAHandshakeIsNeverHeard() throws IOException {
-    Hello hello = handshake.hello("b", Method.Lane.REQUEST);
+    Hello hello = handshake.hello("b", Method.Lane.REQUEST.name());
     byte[] overheard;
     try (Socket socket = connect()) {
       overheard =
@@ -92,7 +92,7 @@ class FrameFuzzTest {
 
   @Test
   void aNewerProtocolIsRefusedByItsVersion() throws IOException {
-    Hello hello = handshake.hello("b", Method.Lane.REQUEST);
+    Hello hello = handshake.hello("b", Method.Lane.REQUEST.name());
     int own = hello.getVersion();
     try (Socket socket = connect()) {
       assertThat(greet(socket, hello.toBuilder().setVersion(own + 1).build()).getRefusal())
@@ -109,7 +109,7 @@ class FrameFuzzTest {
 
   private Socket trusted() throws IOException {
     Socket socket = connect();
-    Hello hello = handshake.hello("b", Method.Lane.REQUEST);
+    Hello hello = handshake.hello("b", Method.Lane.REQUEST.name());
     socket
         .getOutputStream()
         .write(frame(FrameSocket.PROOF, 0, handshake.prove(hello, greet(socket, hello))));

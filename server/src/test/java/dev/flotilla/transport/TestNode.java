@@ -31,6 +31,7 @@ final class TestNode implements AutoCloseable {
   final BlockingQueue<CompletableFuture<BytesValue>> held = new LinkedBlockingQueue<>();
   final BlockingQueue<String> notes = new LinkedBlockingQueue<>();
   final NettyLoop loop = new NettyLoop(halts::add);
+  final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
   final NettyNetwork network;
   final InetSocketAddress address;
   private final CountDownLatch resumed = new CountDownLatch(1);
@@ -40,7 +41,7 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(Identity identity, FleetLevel level, int port, Map<String, InetSocketAddress> peers) {
-    network = new NettyNetwork(loop, identity, level, MAX_MESSAGE_BYTES, new SimpleMeterRegistry());
+    network = new NettyNetwork(loop, identity, level, MAX_MESSAGE_BYTES, metrics);
     loop.execute(() -> peers.forEach(network::admit));
     network.serve(ECHO, (_, request) -> completedFuture(request));
     network.serve(

@@ -2,15 +2,16 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.object.port.PipelinePeek;
-import dev.flotilla.runtime.NumberedTable;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Attempt;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +31,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
   final ReadPlans plans;
   final HostLinks links;
   final SilentHosts silentHosts;
-  final PipelinePeek peek = new PipelinePeek();
+
   final Counter settlements;
   final long edge;
 
@@ -38,9 +39,11 @@ public final class Deliveries implements EdgeInquiries.Edge {
   final long timeoutNanos;
 
   /** By the number of the attempt. One that ends at once is never here, unless it is settled. */
-  private final NumberedTable<Delivery> underWay = new NumberedTable<>();
+  private final Map<Long, Delivery> underWay = new ConcurrentHashMap<>();
 
-  private long lastNumber;
+  /** One count for all loops, since a fence bars all of an edge's earlier numbers. */
+  private final AtomicLong lastNumber = new AtomicLong();
+
   private boolean sweeping;
 
   public Deliveries(NodeContext context, ShardClient shards, QueryPort port) {
@@ -56,21 +59,29 @@ public final class Deliveries implements EdgeInquiries.Edge {
     port.inquiries().answerFor(this);
   }
 
+  /** For any thread. */
   long nextNumber() {
-    return ++lastNumber;
+    return lastNumber.incrementAndGet();
   }
 
+  /** For any thread. */
   void add(long number, Delivery delivery) {
     underWay.put(number, delivery);
+  }
+
+  /** The same for one that this node's host has, whose time no network keeps. */
+  void addOwn(long number, Delivery delivery) {
+    add(number, delivery);
     sweepLater();
   }
 
+  /** For any thread. */
   void remove(long number) {
     underWay.remove(number);
   }
 
   private void sweepLater() {
-    if (!sweeping && underWay.size() > 0) {
+    if (!sweeping && !underWay.isEmpty()) {
       sweeping = true;
       context.loop().schedule(SWEEP, this::sweep);
     }
@@ -78,7 +89,11 @@ public final class Deliveries implements EdgeInquiries.Edge {
 
   private void sweep() {
     long now = context.loop().nanoTime();
-    underWay.removeAll(delivery -> delivery.isOverdueAtOwnHost(now)).forEach(Delivery::abandon);
+    for (Delivery overdue :
+        underWay.values().stream().filter(it -> it.isOverdueAtOwnHost(now)).toList()) {
+      underWay.remove(overdue.attempt);
+      overdue.abandon();
+    }
     sweeping = false;
     sweepLater();
   }

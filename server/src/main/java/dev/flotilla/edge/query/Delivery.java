@@ -32,7 +32,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a pipeline to its shard so that it is applied at most once, and usually answered even if
- * the leader is lost. It is used again for one pipeline after another, on the node's loop.
+ * the leader is lost. It is used again for one pipeline after another. Its first attempt may leave
+ * from another loop and end well there, and all else happens on the node's loop.
  *
  * <p>An attempt whose outcome is unknown is never just repeated. The shard's leader is asked to
  * <em>settle</em> it: to bar it from starting late, and to say whether it wrote. If it did, its
@@ -86,6 +87,10 @@ final class Delivery extends SentQuery {
   private final LeaderSearch search;
 
   private Holder holder = Holder.NOBODY;
+
+  /** The loop beside the node's that has sent the attempt, until that ends. */
+  private @Nullable Outlet outlet;
+
   private long sentNanos;
   private int calls;
 
@@ -136,6 +141,27 @@ final class Delivery extends SentQuery {
     }
   }
 
+  /** Makes the first attempt on the outlet's loop, if that has a connection to the last leader. */
+  boolean tryForward(Route destination, Outlet from) {
+    String leader = deliveries.shards.lastLeader(destination.getShard());
+    if (leader.isEmpty() || leader.equals(edgeNode) || !from.network().isOpen(leader)) {
+      return false;
+    }
+    long now = loop.nanoTime();
+    if (hasWaited(deadlineNanos - now) || !sender.isAwaited()) {
+      return false;
+    }
+    route = destination;
+    calls = 0;
+    number(now);
+    search.startSentTo(leader, route.getShard(), now, deadlineNanos);
+    address(leader, deadlineNanos - now);
+    outlet = from;
+    leaveFor(leader);
+    from.network().call(leader, this);
+    return true;
+  }
+
   boolean isReusable() {
     return holder == Holder.NOBODY;
   }
@@ -167,10 +193,14 @@ final class Delivery extends SentQuery {
   }
 
   private void attempt(long nowNanos) {
+    number(nowNanos);
+    search.start(route.getShard(), nowNanos, deadlineNanos);
+  }
+
+  private void number(long nowNanos) {
     calls++;
     sentNanos = nowNanos;
     attempt = deliveries.nextNumber();
-    search.start(route.getShard(), nowNanos, deadlineNanos);
   }
 
   /** It may have waited in line, for its route or for a leader. False if that has ended it. */
@@ -183,19 +213,26 @@ final class Delivery extends SentQuery {
       sender.onUndelivered(Forwarding.notAgain("the client has hung up"));
       return false;
     }
-    boolean hasWaited = deliveries.timeoutNanos - leftNanos > PROMPT_NANOS;
-    Failure revoked = hasWaited ? sender.revocation() : null;
+    Failure revoked = hasWaited(leftNanos) ? sender.revocation() : null;
     if (revoked != null) {
       sender.onUndelivered(revoked);
       return false;
     }
+    address(member, leftNanos);
+    return true;
+  }
+
+  private boolean hasWaited(long leftNanos) {
+    return deliveries.timeoutNanos - leftNanos > PROMPT_NANOS;
+  }
+
+  private void address(String member, long leftNanos) {
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
     host = member;
     heavy = false;
     era = knownEra();
-    isClientInDoubt = hasWaited && hangUpCheck().isNeeded();
+    isClientInDoubt = hasWaited(leftNanos) && hangUpCheck().isNeeded();
     leaderAck = LeaderAck.getDefaultInstance();
-    return true;
   }
 
   private int knownEra() {
@@ -211,15 +248,19 @@ final class Delivery extends SentQuery {
       deliveries.port.host().handle(this);
       if (holder == Holder.STACK) {
         holder = Holder.OWN_HOST;
-        deliveries.add(attempt, this);
+        deliveries.addOwn(attempt, this);
       }
     } else {
-      leaderAck = deliveries.port.leaderAck(route.getShard(), node);
-      holder = Holder.NETWORK;
-      deliveries.add(attempt, this);
+      leaveFor(node);
       deliveries.context.network().call(node, this);
-      deliveries.links.onQueryTo(node, sentNanos);
     }
+  }
+
+  private void leaveFor(String node) {
+    leaderAck = deliveries.port.leaderAck(route.getShard(), node);
+    holder = Holder.NETWORK;
+    deliveries.add(attempt, this);
+    deliveries.links.onQueryTo(node, sentNanos);
   }
 
   private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
@@ -240,20 +281,44 @@ final class Delivery extends SentQuery {
 
   @Override
   public void succeed(Buffer answer) {
+    Outlet from = takeOutlet();
+    if (from != null) {
+      succeedBeside(from, answer);
+      return;
+    }
     if (!takeBack()) {
       return;
     }
     search.onAnswered();
     String leader = leader();
-    if (hangUpCheck().isNeeded()
-        && (isClientInDoubt || loop.nanoTime() - sentNanos > PROMPT_NANOS)
-        && leavesWriteLock(answer)) {
+    if (mayHaveHungUp() && leavesWriteLock(answer)) {
       Buffer kept = answer.share();
       var look = hangUpCheck().run().whenCompleteAsync((_, _) -> {}, loop);
       Futures.on(loop, look, _ -> deliver(leader, kept));
     } else {
       deliver(leader, answer);
     }
+  }
+
+  /** A lock that its client may never release is for the node's loop to see to. */
+  private void succeedBeside(Outlet from, Buffer answer) {
+    if ((mayHaveHungUp() || !sender.isAwaited()) && leavesWriteLock(answer)) {
+      Buffer kept = answer.take();
+      from.cross(() -> succeed(kept));
+    } else if (takeBack()) {
+      sender.onDelivered(host, answer);
+    }
+  }
+
+  private boolean mayHaveHungUp() {
+    return hangUpCheck().isNeeded()
+        && (isClientInDoubt || loop.nanoTime() - sentNanos > PROMPT_NANOS);
+  }
+
+  private @Nullable Outlet takeOutlet() {
+    Outlet from = outlet;
+    outlet = null;
+    return from;
   }
 
   private void deliver(String leader, Buffer answer) {
@@ -277,7 +342,10 @@ final class Delivery extends SentQuery {
   /** It goes on in a task, because that may call the host, which may be what has called this. */
   @Override
   public void fail(Failure failure) {
-    if (takeBack()) {
+    Outlet from = takeOutlet();
+    if (from != null) {
+      from.cross(() -> fail(failure));
+    } else if (takeBack()) {
       loop.execute(() -> search.onFailed(failure));
     }
   }

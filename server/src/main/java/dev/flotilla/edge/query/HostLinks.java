@@ -18,7 +18,7 @@ final class HostLinks {
 
   private final NodeContext context;
   private final int maxHosts = Descriptors.percent(10);
-  private long dueNanos;
+  private volatile long dueNanos;
 
   /** Each edge begins at another host. */
   private int turn;
@@ -29,13 +29,19 @@ final class HostLinks {
     this.turn = context.topology().with(Role.EDGE).indexOf(context.self());
   }
 
+  /** For any loop. */
   void onQueryTo(String host, long nowNanos) {
-    if (nowNanos - dueNanos < 0 || context.topology().sharesSite(context.name(), host)) {
-      return;
+    if (nowNanos - dueNanos >= 0) {
+      dueNanos = nowNanos + PAUSE_NANOS;
+      context.loop().execute(() -> connectNext(host));
     }
-    dueNanos = nowNanos + PAUSE_NANOS;
+  }
+
+  private void connectNext(String queried) {
     List<Node> hosts = context.topology().with(Role.HOST);
-    if (!hosts.isEmpty() && hosts.size() <= maxHosts) {
+    if (!context.topology().sharesSite(context.name(), queried)
+        && !hosts.isEmpty()
+        && hosts.size() <= maxHosts) {
       turn = (turn + 1) % hosts.size();
       context.network().connect(hosts.get(turn).name(), ShardCalls.QUERY.lane());
     }

@@ -1,10 +1,12 @@
 package dev.flotilla.edge.query;
 
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Route;
 import java.time.Duration;
@@ -17,6 +19,8 @@ import java.time.Duration;
 final class LoneRead extends SentQuery {
   /** A copy gives a read up sooner, so only a host that is stuck uses this much. */
   private static final long TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final ThreadLocal<PipelinePeek> PEEKS = ThreadLocal.withInitial(PipelinePeek::new);
 
   private final Deliveries deliveries;
   private final Delivery toLeader;
@@ -58,15 +62,34 @@ final class LoneRead extends SentQuery {
     return host.equals(edgeNode) && reader.tryRead(this);
   }
 
-  /** True if another node's host was chosen, and is sent the read. For the node's loop. */
+  /** Whether another node's host has been chosen, and could answer the pipeline. */
+  boolean goesElsewhere() {
+    return !host.equals(edgeNode) && PEEKS.get().isLoneRead(this);
+  }
+
+  /** True if it {@link #goesElsewhere}, and is sent there. For the node's loop. */
   boolean tryElsewhere(Route destination, Runnable next) {
-    if (host.equals(edgeNode) || !deliveries.peek.isLoneRead(this)) {
+    if (!goesElsewhere()) {
       return false;
     }
-    address(destination, deliveries.shards.directory().era(destination.getShard()), next);
-    deadlineNanos = deliveries.context.loop().nanoTime() + TIMEOUT_NANOS;
+    addressElsewhere(destination, next);
     deliveries.context.network().call(host, this);
     return true;
+  }
+
+  /** Sends one that goes elsewhere from another loop, if that has a connection to its host. */
+  boolean tryForward(Route destination, LoopNetwork network, Runnable next) {
+    if (!network.isOpen(host)) {
+      return false;
+    }
+    addressElsewhere(destination, next);
+    network.call(host, this);
+    return true;
+  }
+
+  private void addressElsewhere(Route destination, Runnable next) {
+    address(destination, deliveries.shards.directory().era(destination.getShard()), next);
+    deadlineNanos = deliveries.context.loop().nanoTime() + TIMEOUT_NANOS;
   }
 
   private void address(Route destination, int knownEra, Runnable next) {

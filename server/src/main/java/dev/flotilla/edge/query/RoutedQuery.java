@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Carries one pipeline after another to its database. Each goes straight to where its {@link
  * Access} was last answered, by plain calls. Only if that is not known, or the database is not
- * there, is it searched for. Only {@link #prepare} and {@link #tryRead} may be called on another
+ * there, is it searched for. Only {@link #prepare} and {@link #tryBeside} may be called on another
  * loop than the node's.
  */
 public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
@@ -64,16 +64,25 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   }
 
   /**
-   * Offers the pipeline to the calling loop's {@code reader}, if its route is known. If that takes
-   * it, then on the same loop the client hears of it, or {@code otherwise} runs.
+   * Runs or sends the pipeline from a loop beside the node's. False if it must be {@linkplain
+   * #submit submitted}. If a try as a lone read comes to nothing, {@code again} runs on that loop.
    */
-  public boolean tryRead(QueryCall.Reader reader, Runnable otherwise) {
+  public boolean tryBeside(Outlet outlet, Runnable again) {
     Route route = queries.readyRoute(access());
-    return route != null && read.tryHere(route, reader, otherwise);
+    if (route == null) {
+      return false;
+    }
+    if (read.tryHere(route, outlet.reader(), again)) {
+      return true;
+    }
+    return read.goesElsewhere()
+        ? read.tryForward(route, outlet.network(), again)
+        : delivery.tryForward(route, outlet);
   }
 
   public void submit(long nowNanos) {
-    if (!tryRead(queries.deliveries.port.reader(), sendToLeader)) {
+    Route route = queries.readyRoute(access());
+    if (route == null || !read.tryHere(route, queries.deliveries.port.reader(), sendToLeader)) {
       queries.deliveries.port.scheduler().submit(this, nowNanos);
     }
   }

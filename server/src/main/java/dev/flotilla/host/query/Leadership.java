@@ -38,6 +38,7 @@ import dev.flotilla.host.usage.SlowStatements;
 import dev.flotilla.host.usage.TotalReports;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.protocol.QueryCall;
@@ -92,6 +93,7 @@ public final class Leadership {
   private final Descriptions descriptions;
   private final CopyReports copyReports;
   private final ObjectPort port;
+  private final PipelinePeek peek = new PipelinePeek();
 
   public Leadership(
       Services services,
@@ -252,10 +254,19 @@ public final class Leadership {
 
   /** Notes where a query came from, for the choice of its database's home and copies. */
   void countQuery(QueryCall call, Database database) {
-    if (!farReads.onQuery(call, database)) {
+    if (peek.isLoneRead(call)) {
+      countRead(database, call.edgeNode, call.isBacklogged);
+    } else {
       load.origins.onQueries(call.route.getSequence(), call.edgeNode, 1);
     }
-    hot.onQuery(call);
+  }
+
+  /** The same for a lone read, which a copy or an outpost could have served. */
+  void countRead(Database database, String edge, boolean isBacklogged) {
+    if (!farReads.onRead(database, edge)) {
+      load.origins.onQueries(database.getRoute().getSequence(), edge, 1);
+    }
+    hot.onRead(database.getRoute(), edge, isBacklogged);
   }
 
   /** A database that sleeps, or has left, has nothing under way here. */

@@ -69,6 +69,7 @@ final class ObjectPort implements ShardPort, LeaderFeature {
     var reader = leader.state().volumes.reader(ObjectRecords.sequenceOf(record), volume);
     DatabaseObject object =
         services.awake().wake(this, record.getDatabase(), reader, volume, onAsleep);
+    object.setGateShut(leader.gate().isShut(ObjectRecords.sequenceOf(record)));
     billing.quotas.judge(object.activity());
     return object;
   }

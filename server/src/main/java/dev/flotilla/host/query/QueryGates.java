@@ -55,9 +55,10 @@ public final class QueryGates implements QueryCall.Handler {
   }
 
   /** Counts a lone read that is served outside its object. */
-  public void countRead(QueryCall call, Database database) {
+  public void countRead(
+      Leadership leadership, Database database, String edge, boolean isBacklogged) {
     arrivals++;
-    leaders.of(call.route.getShard()).countQuery(call, database);
+    leadership.countRead(database, edge, isBacklogged);
   }
 
   /** How many queries have come so far. */

@@ -15,17 +15,14 @@ import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
-import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Futures;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
@@ -47,7 +44,6 @@ import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,14 +58,9 @@ public final class HotDatabases implements CommitObserver {
 
   private static final int HEAD_START_PAGES = 64;
 
-  final ShardLeader leader;
-
-  /** A round of the shard's quorum, which all of its databases' reads share. */
-  final ReadBarrier quorum = this::confirmLeadership;
-
+  private final ShardLeader leader;
   private final NodeContext context;
   private final int hotPerSecond;
-  private final PipelinePeek peek = new PipelinePeek();
 
   /** By sequence number. */
   private final LongObjectMap<HotDatabase> hot = new LongObjectHashMap<>();
@@ -91,11 +82,11 @@ public final class HotDatabases implements CommitObserver {
         ReadCalls.FETCH, (from, fetch) -> hot.of(fetch.getRoute().getShard()).fetch(from, fetch));
   }
 
-  /** Call it with each query that this leader serves. */
-  public void onQuery(QueryCall call) {
-    HotDatabase database = notesOn(call.route, /* mayBeHot= */ call.isBacklogged);
-    if (database != null && peek.isLoneRead(call)) {
-      database.onReads(call.edgeNode, 1);
+  /** Call it with each lone read that comes to this leader. */
+  public void onRead(Route route, String edge, boolean isBacklogged) {
+    HotDatabase database = notesOn(route, /* mayBeHot= */ isBacklogged);
+    if (database != null) {
+      database.onReads(edge, 1);
     }
   }
 
@@ -223,14 +214,6 @@ public final class HotDatabases implements CommitObserver {
               .build();
         },
         () -> volumeOf(fetch));
-  }
-
-  private void confirmLeadership(Consumer<Boolean> next) {
-    Futures.on(
-        context.loop(),
-        leader.confirmLeadership(),
-        _ -> next.accept(true),
-        _ -> next.accept(false));
   }
 
   /**

@@ -4,9 +4,6 @@ import java.util.function.Consumer;
 
 /** A proof that a source has every change that was acknowledged before some reads arrived. */
 interface ReadBarrier {
-  /** For reads that have brought their proof, or whose leader is a quorum by itself. */
-  ReadBarrier OPEN = next -> next.accept(true);
-
   /** For reads that this host cannot answer. */
   ReadBarrier SHUT = next -> next.accept(false);
 

@@ -1,10 +1,7 @@
 package dev.flotilla.host.read;
 
-import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.protocol.QueryCall;
-import dev.flotilla.raft.driver.Replica;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import java.util.ArrayList;
@@ -14,9 +11,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * Chooses what each of a host's lone reads runs on, and which barrier it must pass first. Reads
- * that come together share a barrier: one for each shard that is led here, and one for each copy.
- * It belongs to the node's loop.
+ * Takes the reads of databases that this host does not lead to their copies. A copy is their
+ * barrier, which those that come together share. It belongs to the node's loop.
  */
 final class ReadBarriers {
   /** A read at its barrier. Whichever loop has it may change it. */
@@ -76,33 +72,15 @@ final class ReadBarriers {
     QueryCall call = read.call;
     int shard = call.route.getShard();
     int era = Math.max(call.era, shards.directory().era(shard));
-    HotDatabases led = host.leaderHere(shard, era);
-    if (led == null) {
-      Copy copy = call.mayUseCopy ? copies.open(call.route, era) : null;
-      if (copy == null) {
-        return ReadBarrier.SHUT;
-      }
-      read.source = copy;
-      if (!read.hasRun) {
-        copy.count(call.edgeNode);
-      }
-      return copy;
-    }
-    DatabaseObject object;
-    try {
-      // An object that is open now has all that its leader has acknowledged, until it stops.
-      object = led.leader.openObject(call.route);
-    } catch (Failure heldBackOrRefused) {
+    // A leader whose object is not ready for lone reads needs no copy either.
+    Copy copy = host.leaderHere(shard, era) == null ? copies.open(call.route, era) : null;
+    if (copy == null) {
       return ReadBarrier.SHUT;
     }
-    read.source = object.readSource();
-    if (read.hasRun) {
-      return led.quorum;
+    read.source = copy;
+    if (!read.hasRun) {
+      copy.count(call.edgeNode);
     }
-    host.count(call, object.database());
-    Replica replica = led.leader.replica();
-    return replica.leadsAlone() || replica.isConfirmedBy(call.edgeNode, call.leaderAck)
-        ? ReadBarrier.OPEN
-        : led.quorum;
+    return copy;
   }
 }

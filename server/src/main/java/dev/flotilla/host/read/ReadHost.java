@@ -1,7 +1,9 @@
 package dev.flotilla.host.read;
 
 import dev.flotilla.object.port.UsageGate;
-import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.raft.driver.Confirmations;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Grant;
@@ -15,8 +17,11 @@ public interface ReadHost {
   /** See {@link dev.flotilla.raft.driver.Replica#isConfirmedBy}. */
   LeaderAck leaderAck(int shard, String leader);
 
-  /** Counts a read that this host serves as its database's leader, as it would any query. */
-  void count(QueryCall read, Database database);
+  /** For that loop alone. */
+  Confirmations confirmOn(Loop loop, LoopNetwork network);
+
+  /** Counts a lone read that has come to its database's leader, if this host still is that. */
+  void countRead(Database database, String edge, boolean isBacklogged);
 
   /** Whether a grant may read a database now. For any thread. */
   boolean admits(Grant grant, Database database);

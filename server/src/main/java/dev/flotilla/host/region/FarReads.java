@@ -10,9 +10,7 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.LocalLeaders;
-import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.pages.CommitEntry;
-import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.transport.Network;
@@ -41,7 +39,6 @@ public final class FarReads implements CommitObserver {
 
   private final RegionTerm term;
   private final NodeContext context;
-  private final PipelinePeek peek = new PipelinePeek();
 
   /** By sequence number. */
   private final Map<Long, FarDatabase> databases = new TreeMap<>();
@@ -70,13 +67,13 @@ public final class FarReads implements CommitObserver {
         .forEach(it -> watch(it.getRoute()).inherit(it));
   }
 
-  /** Call it with each query that goes to an object. True if it is one for an outpost. */
-  public boolean onQuery(QueryCall call, Database record) {
-    if (!record.getConfiguration().hasReadRegions() || !peek.isLoneRead(call)) {
+  /** Call it with each lone read that comes to the leader. True if it is one for an outpost. */
+  public boolean onRead(Database record, String edge) {
+    if (!record.getConfiguration().hasReadRegions()) {
       return false;
     }
-    Optional<FarDatabase> database = count(record, call.edgeNode, 1);
-    database.ifPresent(it -> it.onStrayRead(regionOf(call.edgeNode), call.edgeNode));
+    Optional<FarDatabase> database = count(record, edge, 1);
+    database.ifPresent(it -> it.onStrayRead(regionOf(edge), edge));
     return database.isPresent();
   }
 

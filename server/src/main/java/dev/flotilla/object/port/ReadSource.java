@@ -8,9 +8,4 @@ public interface ReadSource {
 
   /** The version to read now. Null if reads must go to the leader's object. */
   @Nullable DatabaseView latest();
-
-  /** Whether this host is the only voter of its shard, and so a quorum by itself. */
-  default boolean leadsAlone() {
-    return false;
-  }
 }

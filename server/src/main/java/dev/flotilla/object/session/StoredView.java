@@ -21,11 +21,6 @@ public final class StoredView implements DatabaseView {
     public DatabaseView latest() {
       return new StoredView(database);
     }
-
-    @Override
-    public boolean leadsAlone() {
-      return database.shard.leadsAlone();
-    }
   }
 
   private final OpenDatabase database;
@@ -88,7 +83,8 @@ public final class StoredView implements DatabaseView {
 
   @Override
   public boolean isServing() {
-    return database.stopped == null && !database.isGateShut;
+    // In this order, since a move stops the object and then opens its gate.
+    return !database.isGateShut && database.stopped == null;
   }
 
   @Override

@@ -3,8 +3,14 @@ package dev.flotilla.raft.core;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ComparisonChain;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
+import dev.flotilla.raft.core.PublishedRole.Following;
+import dev.flotilla.raft.core.PublishedRole.Leading;
+import dev.flotilla.raft.core.PublishedRole.Witness;
 import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.wire.raft.LeaderAck;
+import dev.flotilla.wire.raft.Membership;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class Confirmation {
   private record Choice(List<Progress> witnesses, List<Progress> sole) {}
 
+  /** A {@link Leading}, and what it was made from. */
+  private record Made(Leading leading, Choice choice, Membership members, int livesChanges) {}
+
   private final Raft raft;
   private final Map<String, Progress> followers;
 
@@ -28,6 +37,7 @@ public final class Confirmation {
   private final Set<String> doubted = new HashSet<>();
 
   private @Nullable Choice choice;
+  private @Nullable Made made;
   private long lastRound;
   private boolean isWanted;
   private volatile long confirmedRound;
@@ -37,17 +47,22 @@ public final class Confirmation {
     this.followers = followers;
   }
 
-  /** What a replica can say now in support of {@code leader}. With nothing, its term is 0. */
-  public static LeaderAck leaderAck(Raft replica, String leader) {
-    if (!(replica.role() instanceof Follower follower && follower.follows(leader))
-        || replica.log.membership().getLivesOrDefault(replica.node.name(), 0) > replica.life()) {
-      return LeaderAck.getDefaultInstance();
+  /** What a replica can say now. */
+  static PublishedRole roleOf(Raft replica) {
+    if (replica.role() instanceof Leader leader) {
+      return leader.confirmation.leading();
     }
-    return LeaderAck.newBuilder()
-        .setTerm(replica.term())
-        .setLife(replica.life())
-        .setLeadersLife(replica.hardState.lives.of(leader))
-        .build();
+    if (!(replica.role() instanceof Follower follower && follower.follows(follower.leader()))
+        || replica.log.membership().getLivesOrDefault(replica.node.name(), 0) > replica.life()) {
+      return Following.NOBODY;
+    }
+    return new Following(
+        follower.leader(),
+        LeaderAck.newBuilder()
+            .setTerm(replica.term())
+            .setLife(replica.life())
+            .setLeadersLife(replica.hardState.lives.of(follower.leader()))
+            .build());
   }
 
   /**
@@ -66,12 +81,12 @@ public final class Confirmation {
 
   /** Whether it shows, with no round, that no other member had been elected when it was given. */
   public boolean isConfirmedBy(String node, LeaderAck ack) {
-    return counts(node, ack) && isQuorumWith(node);
+    return leading().isConfirmedBy(node, ack);
   }
 
   /** What somebody else would need to hear from a node, to the same end. See {@link #meets}. */
   public Optional<LeaderAck> neededFrom(String node) {
-    return isQuorumWith(node) ? Optional.of(expectedOf(node)) : Optional.empty();
+    return Optional.ofNullable(leading().needed().get(node));
   }
 
   /** Neither end may be on a disk that the other knows it to have left behind. */
@@ -102,6 +117,31 @@ public final class Confirmation {
   /** The voters that are as near as any, and of which one could be asked in place of those. */
   public List<Progress> soleWitnesses() {
     return choice().sole;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It runs in most turns, and a new one is rare.
+  private Leading leading() {
+    Membership members = raft.log.membership();
+    int livesChanges = raft.hardState.lives.changes();
+    if (made == null
+        || made.choice != choice()
+        || made.members != members
+        || made.livesChanges != livesChanges) {
+      Map<String, LeaderAck> needed =
+          Maps.toMap(Sets.filter(followers.keySet(), this::isQuorumWith), this::expectedOf);
+      List<Witness> nearest =
+          soleWitnesses().stream()
+              .map(it -> new Witness(it.follower(), it.roundTripNanos()))
+              .toList();
+      boolean isOwnQuorum = isQuorumWith(raft.node.name());
+      made =
+          new Made(
+              new Leading(raft.term(), isOwnQuorum, needed, nearest),
+              choice(),
+              members,
+              livesChanges);
+    }
+    return made.leading;
   }
 
   private Choice choice() {

@@ -99,6 +99,8 @@ public final class Raft {
   /** Other threads read it. */
   private volatile RaftRole role;
 
+  private volatile PublishedRole published = PublishedRole.Following.NOBODY;
+
   /** It is null unless the replica began as a follower, on the word of its machine's mark. */
   private @Nullable RestartCheck restartCheck;
 
@@ -379,6 +381,7 @@ public final class Raft {
   }
 
   public boolean writeTo(Batch batch) {
+    publish();
     if (stateDiscarded) {
       batch.deleteRange(Space.STATE, RaftKeys.state(shard), Key.after(RaftKeys.state(shard)));
       stateDiscarded = false;
@@ -392,6 +395,18 @@ public final class Raft {
         hardState.save().setFormat(FORMAT).setCondition(condition).addAllSources(sources).build();
     batch.put(Space.LOG, RaftKeys.record(shard), record.toByteArray());
     return true;
+  }
+
+  /** For any thread. */
+  public PublishedRole published() {
+    return published;
+  }
+
+  private void publish() {
+    PublishedRole next = Confirmation.roleOf(this);
+    if (!next.equals(published)) {
+      published = next;
+    }
   }
 
   // What the roles share.

@@ -4,16 +4,11 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.Confirmation;
 import dev.flotilla.raft.core.Leader;
 import dev.flotilla.raft.core.Progress;
-import dev.flotilla.runtime.Buffer;
-import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
-import dev.flotilla.transport.Call;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.raft.LeaderAck;
-import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,12 +18,6 @@ import java.util.List;
  * and turns to others only when one is late. The figures are in journal/confirming-reads.md.
  */
 final class LeaderAckCalls {
-  /** A peer is late once it has had this long, and twice its round trip. */
-  private static final long PATIENCE_NANOS = Duration.ofMillis(1).toNanos();
-
-  /** Heartbeats have long since made up for a call that takes longer. */
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
-
   private static final List<Method<?, ?>> WAYS =
       List.of(
           PeerCalls.LEADER_ACK,
@@ -108,72 +97,34 @@ final class LeaderAckCalls {
     return unsent.getLast();
   }
 
-  /** One call. */
-  private final class Question implements Call {
-    final String peer;
+  private final class Question extends LeaderAckCall {
     final List<Round> rounds = new ArrayList<>();
-    private final Method<?, ?> way;
-    private final long deadlineNanos = loop.nanoTime() + TIMEOUT_NANOS;
-    private Loop.Timer lateness;
 
     Question(Progress witness, Method<?, ?> way) {
-      this.way = way;
-      this.peer = witness.follower();
-      this.lateness =
-          loop.schedule(
-              Duration.ofNanos(PATIENCE_NANOS + 2 * witness.roundTripNanos()), this::lookOnceMore);
+      super(loop, codec, way, witness.follower(), witness.roundTripNanos());
     }
 
     @Override
-    public Method<?, ?> method() {
-      return way;
+    int shardCount() {
+      return rounds.size();
     }
 
     @Override
-    public long deadlineNanos() {
-      return deadlineNanos;
+    int shardAt(int index) {
+      return rounds.get(index).member.shard();
     }
 
     @Override
-    public int requestBytes() {
-      return rounds.size() * Integer.BYTES;
-    }
-
-    @Override
-    public void writeRequest(Buffer out) {
-      for (Round round : rounds) {
-        LeaderAckCodec.writeQuestion(out, round.member.shard());
+    void onAck(int index, LeaderAck ack) {
+      Round round = rounds.get(index);
+      if (round.isCurrent()) {
+        round.confirmation.onAck(peer, round.number, ack);
       }
+      round.member.advanceReads();
     }
 
     @Override
-    public void onAnswer(Buffer bytes) throws IOException {
-      List<LeaderAck> answer = codec.readAnswer(bytes);
-      if (answer.size() != rounds.size()) {
-        throw new IOException("it gave no ack for each shard");
-      }
-      lateness.cancel();
-      for (int i = 0; i < rounds.size(); i++) {
-        Round round = rounds.get(i);
-        if (round.isCurrent()) {
-          round.confirmation.onAck(peer, round.number, answer.get(i));
-        }
-        round.member.advanceReads();
-      }
-    }
-
-    @Override
-    public void onFailure(Failure failure) {
-      lateness.cancel();
-      askOthers();
-    }
-
-    /** On a busy loop the answer is often in the socket, and a timer waits until that is read. */
-    private void lookOnceMore() {
-      lateness = loop.schedule(Duration.ZERO, this::askOthers);
-    }
-
-    private void askOthers() {
+    void askOthers() {
       for (Round round : rounds) {
         round.confirmation.doubt(peer, round.number);
         round.member.advanceReads();

@@ -18,6 +18,7 @@ public final class Lives {
 
   private final Map<String, Long> latest;
   private boolean unsaved;
+  private int changes;
 
   Lives(Map<String, Long> stored) {
     this.latest = new TreeMap<>(stored);
@@ -35,6 +36,7 @@ public final class Lives {
     if (life > of(node)) {
       latest.put(node, life);
       unsaved = true;
+      changes++;
     }
   }
 
@@ -44,6 +46,11 @@ public final class Lives {
         note(node, life);
       }
     });
+  }
+
+  /** It rises whenever a later life is noted. */
+  public int changes() {
+    return changes;
   }
 
   public Map<String, Long> all() {

@@ -180,6 +180,8 @@ final class ConfirmationTest {
   @Test
   void aFollowerThatKnowsALaterLifeOfTheLeaderDoesNotConfirmThisOne() {
     rig.tally("b").member.raft.hardState.lives.note("a", Long.MAX_VALUE);
+    rig.tally("b").member.settle();
+    rig.world.runFor(ofNanos(1));
     assertThat(isConfirmedBy("b", ackOf("b"))).isFalse();
   }
 

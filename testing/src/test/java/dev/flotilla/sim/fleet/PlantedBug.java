@@ -56,13 +56,15 @@ enum PlantedBug {
       "raft/core/Confirmation",
       "isWanted |= !isConfirmed(round);",
       "confirmedRound = Math.max(confirmedRound, round);"),
-  ACK_FOR_ANOTHER_LEADER_COUNTS(
-      "raft/core/Confirmation",
-      "&& follower.follows(leader)",
-      "",
-      "given.getTerm() == needed.getTerm()",
-      "given.getTerm() != 0"),
-  ANY_VOTERS_EDGE_CONFIRMS("raft/core/Confirmation", "return counts(node, ack) &&", "return"),
+  ACK_OF_ANOTHER_TERM_COUNTS(
+      "raft/core/Confirmation", "given.getTerm() == needed.getTerm() &&", ""),
+  ACK_IS_GIVEN_TO_ANY_LEADER("raft/core/PublishedRole", "&& leader.equals(node)", ""),
+  ANY_VOTERS_EDGE_CONFIRMS("raft/core/PublishedRole", "&& Confirmation.meets(ack, wanted)", ""),
+  /** Other threads then still speak for the old leader after the vote for a new one has left. */
+  ACK_OUTLIVES_A_VOTE(
+      "raft/core/Raft",
+      "if (!next.equals(published))",
+      "if (!next.equals(published) && !next.equals(PublishedRole.Following.NOBODY))"),
   EDGE_REUSES_AN_ACK(
       "shard/QueryPort",
       "return followers.leaderAck(shard, leader);",
@@ -73,12 +75,18 @@ enum PlantedBug {
           + " java.util.HashMap<>();"),
 
   READ_JOINS_A_CONFIRMATION_THAT_HAS_LEFT(
-      "host/read/HotDatabases",
-      "leader.confirmLeadership(), _ -> next.accept(true)",
-      "left.isDone() ? left = leader.confirmLeadership() : left, _ -> next.accept(true)",
-      "private long lineage;",
-      "private long lineage; CompletableFuture<Void> left = completedFuture(null);"),
-  READ_SKIPS_ITS_BARRIER("host/read/ReadEngine", "led != null && led.leadsAlone()", "led != null"),
+      "raft/driver/Confirmations",
+      "if (round == null) {",
+      "if (round == null || round.isOver) {",
+      "byShard.remove(round.shard);",
+      ""),
+  CLIENT_LOOP_TAKES_ANY_ACK(
+      "raft/driver/Confirmations", "isConfirmedBy(round.shard, peer, ack)", "true"),
+  CLIENT_LOOP_TAKES_SILENCE_FOR_AN_ACK(
+      "raft/driver/Confirmations",
+      "rounds.forEach(Round::askLeader);",
+      "rounds.forEach(round -> round.end(true));"),
+  READ_SKIPS_ITS_BARRIER("raft/driver/Confirmations", "leading.isOwnQuorum()", "true"),
   READ_PASSES_A_FAILED_BARRIER("host/read/ReadBarriers", "!hasPassed", "false"),
   READ_IGNORES_A_STOPPED_OBJECT("object/session/StoredView", "database.stopped == null", "true"),
   READ_JOINS_A_QUESTION_ALREADY_SENT(

@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import dev.flotilla.runtime.netty.DirectSocket;
 import io.netty.buffer.ByteBuf;
@@ -6,16 +6,16 @@ import io.netty.buffer.ByteBufAllocator;
 import org.jspecify.annotations.Nullable;
 
 /** The start of a frame or of a TLS record, until the rest has come. Usually there is none. */
-final class Remainder {
+public final class Remainder {
   private @Nullable ByteBuf kept;
 
   /** What was kept, and then {@code bytes}. Pass the result to {@link #keep} after reading it. */
-  ByteBuf before(ByteBuf bytes) {
+  public ByteBuf before(ByteBuf bytes) {
     return kept == null ? bytes : kept.writeBytes(bytes);
   }
 
   /** Keeps what has not been read, with room for {@code missingBytes} more. */
-  void keep(ByteBuf joined, int missingBytes) {
+  public void keep(ByteBuf joined, int missingBytes) {
     // The read that ends a large frame goes on into the next, and must not have it copied.
     int roomBytes = missingBytes + Math.min(missingBytes, DirectSocket.BUFFER_BYTES);
     if (!joined.isReadable()) {
@@ -28,7 +28,7 @@ final class Remainder {
     }
   }
 
-  void clear() {
+  public void clear() {
     if (kept != null) {
       kept.release();
       kept = null;

@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.netty.DirectSocket;
@@ -17,7 +17,7 @@ import java.util.Queue;
  * The end of the connection is held back too. Bytes are delayed where they arrive, so that those on
  * their way still come when their sender is paused or killed.
  */
-final class DelayLine extends ChannelInboundHandlerAdapter {
+public final class DelayLine extends ChannelInboundHandlerAdapter {
   /** The socket is not read while this much is held. It is twice Linux's largest TCP window. */
   private static final long MAX_HELD_BYTES = 64 << 20;
 
@@ -37,7 +37,7 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
   }
 
   /** Puts a line between the socket and all its handlers. */
-  static DelayLine install(Loop loop, Channel channel, Duration delay) {
+  public static DelayLine install(Loop loop, Channel channel, Duration delay) {
     DelayLine line = new DelayLine(loop, channel, delay);
     // Netty would otherwise close the channel, and remove its handlers, with bytes still held.
     channel.config().setAutoClose(false).setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
@@ -49,7 +49,19 @@ final class DelayLine extends ChannelInboundHandlerAdapter {
     return line;
   }
 
-  void halve() {
+  /**
+   * Takes away the channel's line, which must be empty. Gives its delay, or zero if it has none.
+   */
+  public static Duration remove(Channel channel) {
+    DelayLine line = channel.pipeline().get(DelayLine.class);
+    if (line == null) {
+      return Duration.ZERO;
+    }
+    channel.pipeline().remove(line);
+    return Duration.ofNanos(line.delayNanos);
+  }
+
+  public void halve() {
     delayNanos /= 2;
   }
 

@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -16,38 +16,47 @@ import javax.net.ssl.SSLException;
  * Passes one connection's bytes through a TLS engine, in the loop's own buffers. Netty's handler
  * costs a small message as much again as the engine does; see journal/thinner-path.md.
  */
-final class TlsRecords {
+public final class TlsRecords {
   /** Where the bytes go. Each buffer is valid only during the call. */
-  interface Ends {
+  public interface Ends {
     void onDecrypted(ByteBuf bytes) throws IOException;
 
     void onEncrypted(ByteBuf bytes);
   }
 
+  public static final String CLOSED = "the connection was closed";
+
   private final SSLEngine engine;
-  private final SocketBuffers buffers;
-  private final Ends ends;
   private final int recordBytes;
   private final Remainder partOfRecord = new Remainder();
 
   /** What was to be sent before the handshake had ended. */
   private final Remainder early = new Remainder();
 
+  private SocketBuffers buffers;
+  private Ends ends;
   private boolean isEstablished;
 
-  TlsRecords(SSLEngine engine, SocketBuffers buffers, Ends ends) {
+  public TlsRecords(SSLEngine engine, SocketBuffers buffers, Ends ends) {
     this.engine = engine;
     this.buffers = buffers;
     this.ends = ends;
     this.recordBytes = engine.getSession().getPacketBufferSize();
   }
 
-  Principal peer() throws SSLException {
+  /** Goes on in another loop's buffers. */
+  public TlsRecords moveTo(SocketBuffers itsBuffers, Ends itsEnds) {
+    buffers = itsBuffers;
+    ends = itsEnds;
+    return this;
+  }
+
+  public Principal peer() throws SSLException {
     return engine.getSession().getPeerPrincipal();
   }
 
   /** The dialler's first call starts the handshake. */
-  void encrypt(ByteBuf bytes) throws IOException {
+  public void encrypt(ByteBuf bytes) throws IOException {
     if (!isEstablished) {
       early.keep(early.before(bytes), 0);
       shakeHands(HandshakeStatus.NEED_WRAP);
@@ -65,7 +74,7 @@ final class TlsRecords {
     }
   }
 
-  void decrypt(ByteBuf bytes) throws IOException {
+  public void decrypt(ByteBuf bytes) throws IOException {
     ByteBuf records = partOfRecord.before(bytes);
     while (records.isReadable()) {
       SSLEngineResult result =
@@ -83,7 +92,7 @@ final class TlsRecords {
     partOfRecord.keep(records, 0);
   }
 
-  void close() {
+  public void close() {
     partOfRecord.clear();
     early.clear();
     ReferenceCountUtil.release(engine);
@@ -123,7 +132,7 @@ final class TlsRecords {
   private static SSLEngineResult open(SSLEngineResult result) throws IOException {
     return switch (result.getStatus()) {
       case OK, BUFFER_UNDERFLOW -> result;
-      case CLOSED -> throw new EOFException(FrameSocket.CLOSED);
+      case CLOSED -> throw new EOFException(CLOSED);
       case BUFFER_OVERFLOW -> throw new SSLException("a record is too long");
     };
   }

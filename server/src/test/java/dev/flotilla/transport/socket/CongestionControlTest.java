@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

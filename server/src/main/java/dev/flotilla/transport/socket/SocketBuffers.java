@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
  * The buffers that all of a loop's connections to peers use in turn. They stay in the processor's
  * cache, and a small message needs nothing from Netty's allocator.
  */
-final class SocketBuffers {
+public final class SocketBuffers {
   private static final int SCRATCH_BYTES = 128 << 10;
   private static final int BLOCK_BYTES = 32 << 10;
   private static final int MAX_SPARE_BLOCKS = 16;
@@ -49,19 +49,19 @@ final class SocketBuffers {
 
   private SocketBuffers() {}
 
-  static SocketBuffers ofThisThread() {
+  public static SocketBuffers ofThisThread() {
     return OF_THREAD.get();
   }
 
   /** An empty buffer with room for at least this much. */
-  ByteBuf take(int bytes) {
+  public ByteBuf take(int bytes) {
     ByteBuf spare = bytes <= BLOCK_BYTES ? spareBlocks.pollLast() : null;
     return spare != null
         ? spare
         : ByteBufAllocator.DEFAULT.directBuffer(Math.max(BLOCK_BYTES, bytes));
   }
 
-  void giveBack(ByteBuf buffer) {
+  public void giveBack(ByteBuf buffer) {
 
     if (buffer.capacity() == BLOCK_BYTES && spareBlocks.size() < MAX_SPARE_BLOCKS) {
       spareBlocks.addLast(buffer.clear());

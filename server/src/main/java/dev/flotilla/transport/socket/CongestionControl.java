@@ -1,4 +1,4 @@
-package dev.flotilla.transport;
+package dev.flotilla.transport.socket;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * others are bad on a lossy link: they take each loss for congestion, and carry only about 1 MB a
  * second at 0.5% and 20 ms. So a connection has BBR only while loss holds it back.
  */
-final class CongestionControl {
+public final class CongestionControl {
   private static final int IPPROTO_TCP = 6;
   private static final int TCP_CONGESTION = 13;
   private static final int NAME_BYTES = 16;
@@ -45,18 +45,18 @@ final class CongestionControl {
   /** The kernel lacks BBR, or does not let this user choose it. */
   private boolean isRefused;
 
-  CongestionControl(Channel channel) {
+  public CongestionControl(Channel channel) {
     this.channel = channel;
   }
 
-  void suitSmallMessages() {
+  public void suitSmallMessages() {
     if (channel.isOpen() && name().startsWith("bbr")) {
       set("reno"); // Linux always has it, and lets any user choose it.
     }
   }
 
   /** Call it after each write to the socket. */
-  void onSent(int bytes, long nowNanos) {
+  public void onSent(int bytes, long nowNanos) {
     bytesSinceLook += bytes;
     if ((bytesSinceLook >= BYTES_PER_LOOK || isLossOver(nowNanos)) && channel.isOpen()) {
       bytesSinceLook = 0;

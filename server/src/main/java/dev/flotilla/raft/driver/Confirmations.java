@@ -1,0 +1,225 @@
+package dev.flotilla.raft.driver;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.flotilla.raft.core.PublishedRole;
+import dev.flotilla.raft.core.PublishedRole.Leading;
+import dev.flotilla.raft.core.PublishedRole.Witness;
+import dev.flotilla.runtime.Bridge;
+import dev.flotilla.runtime.Completion;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Loop;
+import dev.flotilla.transport.LoopNetwork;
+import dev.flotilla.wire.raft.LeaderAck;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has this node's leaders confirmed for the reads of one loop, to which it belongs.
+ *
+ * <p>The loop asks a follower itself, in one call for all the shards of a turn, if it has a
+ * connection to one whose ack is enough. Otherwise, and as soon as that follower is late or
+ * refuses, the leader runs one of its own rounds on the node's loop.
+ */
+public final class Confirmations {
+  /** A read. It hears on this loop, in a later task. */
+  public interface Waiter {
+    void onConfirmed(boolean isLeader);
+  }
+
+  private final Loop loop;
+  private final LoopNetwork network;
+  private final IntFunction<@Nullable Member> members;
+  private final Executor toNodeLoop;
+  private final Executor fromNodeLoop;
+  private final LeaderAckCodec codec = new LeaderAckCodec();
+  private final Runnable send = this::send;
+
+  /** Those of this turn. No read may join one that has left. */
+  private final IntObjectMap<Round> byShard = new IntObjectHashMap<>();
+
+  private final List<Round> unsent = new ArrayList<>();
+  private final List<Question> questions = new ArrayList<>();
+
+  /** Each follower, once for each call that it is late with. */
+  private final Multiset<String> late = HashMultiset.create();
+
+  /** Any thread may use {@code members}. */
+  public Confirmations(
+      Loop loop, Loop nodeLoop, LoopNetwork network, IntFunction<@Nullable Member> members) {
+    this.loop = loop;
+    this.network = network;
+    this.members = members;
+    if (loop.equals(nodeLoop)) {
+      this.toNodeLoop = Runnable::run;
+      this.fromNodeLoop = loop;
+    } else {
+      Bridge bridge = new Bridge(loop, nodeLoop);
+      this.toNodeLoop = bridge::send;
+      this.fromNodeLoop = bridge::sendBack;
+    }
+  }
+
+  /** Whether this node leads the shard, in that era or a later one. */
+  public boolean leads(int shard, int era) {
+    Leading leading = leading(shard);
+    return leading != null && leading.era() >= era;
+  }
+
+  /** Whether it leads, and is a quorum by itself or with the node that has given the ack. */
+  public boolean isConfirmedBy(int shard, String node, LeaderAck ack) {
+    Leading leading = leading(shard);
+    return leading != null && (leading.isOwnQuorum() || leading.isConfirmedBy(node, ack));
+  }
+
+  private @Nullable Leading leading(int shard) {
+    Member member = members.apply(shard);
+    PublishedRole role = member == null ? null : member.raft.published();
+    return role instanceof Leading leading ? leading : null;
+  }
+
+  /** See {@link Replica#confirmLeadership}. Call it only for a shard that this node has led. */
+  public void confirm(int shard, Waiter waiter) {
+    loop.checkOwner();
+    Round round = byShard.get(shard);
+    if (round == null) {
+      round = new Round(shard);
+      byShard.put(shard, round);
+      unsent.add(round);
+      if (unsent.size() == 1) {
+        loop.execute(send);
+      }
+    }
+    round.waiters.add(waiter);
+  }
+
+  private void send() {
+    for (Round round : unsent) {
+      byShard.remove(round.shard);
+      Leading leading = leading(round.shard);
+      Question question = leading == null ? null : questionAmong(leading.nearest());
+      if (question == null) {
+        round.askLeader();
+      } else {
+        question.rounds.add(round);
+      }
+    }
+    unsent.clear();
+    for (Question question : questions) {
+      network.call(question.peer, question);
+    }
+    questions.clear();
+  }
+
+  /** It prefers a call that is being made, and then a packet that is leaving anyway. */
+  private @Nullable Question questionAmong(List<Witness> witnesses) {
+    for (Question question : questions) {
+      for (Witness witness : witnesses) {
+        if (witness.name().equals(question.peer)) {
+          return question;
+        }
+      }
+    }
+    Witness chosen = null;
+    for (Witness witness : witnesses) {
+      boolean isBetter = chosen == null || network.isAboutToSend(witness.name());
+      if (isBetter && !late.contains(witness.name()) && network.isOpen(witness.name())) {
+        chosen = witness;
+      }
+    }
+    if (chosen == null) {
+      return null;
+    }
+    questions.add(new Question(chosen));
+    return questions.getLast();
+  }
+
+  /** One shard's reads of one turn. The follower's ack or the leader's round ends it. */
+  private final class Round implements Completion {
+    final int shard;
+    final List<Waiter> waiters = new ArrayList<>(2);
+    private boolean hasAskedLeader;
+    private boolean isOver;
+
+    Round(int shard) {
+      this.shard = shard;
+    }
+
+    void askLeader() {
+      if (!hasAskedLeader) {
+        hasAskedLeader = true;
+        toNodeLoop.execute(() -> requireNonNull(members.apply(shard)).confirmLeadership(this));
+      }
+    }
+
+    @Override
+    public void onDone() {
+      fromNodeLoop.execute(() -> end(true));
+    }
+
+    @Override
+    public void onFailed(Failure notLeader) {
+      fromNodeLoop.execute(() -> end(false));
+    }
+
+    void end(boolean isLeader) {
+      if (!isOver) {
+        isOver = true;
+        waiters.forEach(waiter -> waiter.onConfirmed(isLeader));
+      }
+    }
+  }
+
+  private final class Question extends LeaderAckCall {
+    final List<Round> rounds = new ArrayList<>();
+    private boolean isLate;
+
+    Question(Witness witness) {
+      super(loop, codec, PeerCalls.LEADER_ACK, witness.name(), witness.roundTripNanos());
+    }
+
+    @Override
+    int shardCount() {
+      return rounds.size();
+    }
+
+    @Override
+    int shardAt(int index) {
+      return rounds.get(index).shard;
+    }
+
+    /** The leader counts itself as it is now, which is after the reads came. */
+    @Override
+    void onAck(int index, LeaderAck ack) {
+      Round round = rounds.get(index);
+      if (isConfirmedBy(round.shard, peer, ack)) {
+        round.end(true);
+      } else {
+        round.askLeader();
+      }
+    }
+
+    @Override
+    void askOthers() {
+      if (!isLate) {
+        isLate = true;
+        late.add(peer);
+      }
+      rounds.forEach(Round::askLeader);
+    }
+
+    @Override
+    void onEnded() {
+      if (isLate) {
+        late.remove(peer);
+      }
+    }
+  }
+}
