@@ -67,6 +67,8 @@ Each file gives the state of things when it was written, under the names that th
 - [Losing one host of six](losing-a-host.md)
 - [Every feature through every interface](every-feature.md)
 - [A host that comes back under load](coming-back.md)
+- [Rehearsing before a host takes shards and clients](rehearsal.md)
+- [Why a new fleet filled slowly](slow-fill.md)
 - [The work beside the queries](background-work.md)
 - [Answering far users in their own region](read-regions.md)
 - [Shares among an account's databases](shares-among-databases.md)

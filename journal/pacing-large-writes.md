@@ -125,3 +125,17 @@ The tester's script ran again, with one follower on a link of 8 Mbit/s, which BB
 
 With *all* links at 10 Mbit/s and a queue of 250 ms, sixteen writers of 400 KB still gave 2 to 5 of about 33 changes a 504, in three runs. The code before gave 7 of 28.
 One entry is larger than that queue, so we suspect TCP's timeouts. A window of one round trip less gave 1 of 39 and 7 of 34, and was not kept.
+
+## A follower that returns
+
+An outside checker saw writes wait 3.4 to 5.3 s in the 20 s after a killed node had returned, on busy cores with no loss. What that follower had missed filled its link, and a full link made every steady writer of 8 KiB wait out its 5 s.
+That wait is meant for a follower that writes would otherwise leave behind for good.
+
+| Rule | Outcome |
+|---|---|
+| Wait only once any follower has lost ground for some seconds | On paper. In `NarrowLinkTest` it would be 11 MB behind by then, and need 20 s to recover. |
+| Never wait for a follower that has been away | On paper. Over a narrow link it would never get its vote back. |
+| Judge by the bytes that it lacks | On paper. The log knows them only to a segment of 4 MiB. |
+| Spare the writers while its laps get shorter (`Comeback`) | Chosen. It needs no sizes, and ends by itself a few seconds after the follower has caught up. |
+
+The mark is on the link, since one shard's backlog fills it for all. In the simulator, with a link of 1 MB a second and an absence of 10 s, the slowest write now takes under 200 ms.

@@ -8,29 +8,25 @@ import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.Http;
-import dev.flotilla.fleet.Role;
-import dev.flotilla.node.Authority;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.Node;
 import dev.flotilla.node.NodeEntry;
+import dev.flotilla.node.PrivateFleet;
 import dev.flotilla.runtime.Libc;
-import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 
 /**
- * Runs a fleet of three in this JVM for a few seconds, on loopback, for {@link AotCache} to record.
- * The checker's load reaches most features, and the benchmark's then shows what is hot.
+ * Runs a {@link PrivateFleet} for a few seconds, for {@link AotCache} to record. The checker's load
+ * reaches most features, and the benchmark's then shows what is hot.
  */
 final class Rehearsal {
-  private static final List<String> NODES = List.of("a", "b", "c");
   private static final String BREADTH = "--seconds 4 --rate 100 --databases 8 --names 2";
   private static final String DEPTH =
       "--databases 200 --rate 1000 --lifecycles 20 --missing 50 --warm-up 0 --seconds 8 --threads 1"
@@ -45,13 +41,10 @@ final class Rehearsal {
   public static void main(String[] arguments) throws Exception {
     dieWithParent();
     Path dir = Path.of(arguments[0]);
-    FleetFile fleet = FleetFile.generate(entries()).with("node_tls", true);
-    Path fleetFile = dir.resolve(FleetFile.NAME);
-    fleet.write(fleetFile);
-    Authority authority = new Authority(fleet, dir);
+    FleetFile fleet = PrivateFleet.plan().with("node_tls", true);
+    Path fleetFile = PrivateFleet.install(fleet, dir);
     List<ClusterFile.Node> nodes = new ArrayList<>();
     for (NodeEntry node : fleet.nodes()) {
-      authority.issue(node, dir);
       Node.start(
           fleetFile,
           node.name(),
@@ -85,27 +78,5 @@ final class Rehearsal {
       throws Exception {
     String[] arguments = ObjectArrays.concat(options.split(" ", -1), paths, String.class);
     CommandLine.populateCommand(command, arguments).call();
-  }
-
-  private static List<NodeEntry> entries() throws IOException {
-    Iterator<Integer> ports = FreePorts.find(3 * NODES.size()).iterator();
-    List<NodeEntry> entries = new ArrayList<>();
-    for (String name : NODES) {
-      List<Role> roles =
-          entries.isEmpty() ? List.of(Role.values()) : List.of(Role.EDGE, Role.ROUTING, Role.HOST);
-      entries.add(
-          new NodeEntry(
-              name,
-              name,
-              "here",
-              roles,
-              NodeEntry.LOOPBACK,
-              null,
-              ports.next(),
-              ports.next(),
-              ports.next(),
-              null));
-    }
-    return entries;
   }
 }

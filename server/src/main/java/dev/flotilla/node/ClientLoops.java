@@ -43,7 +43,7 @@ final class ClientLoops {
     List<NettyLoop> loops =
         count == 0
             ? List.of(own)
-            : Stream.generate(() -> new NettyLoop("clients", Halt::because)).limit(count).toList();
+            : Stream.generate(() -> new NettyLoop("clients", own::halt)).limit(count).toList();
     List<NodeContext> contexts =
         loops.stream().map(loop -> edge.context().on(loop, new SecureRandom())).toList();
     List<ClientLoop> clientLoops = ClientLoop.open(edge, contexts);

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Maps;
+import com.google.common.io.Closer;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.blob.RealThreads;
 import dev.flotilla.backup.blob.Threads;
@@ -66,8 +68,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -76,6 +80,10 @@ import org.slf4j.LoggerFactory;
 
 /** A node in production: its roles, with this process's threads, sockets and disk. */
 public final class Node {
+  interface Preparation {
+    void accept(Roles roles) throws IOException;
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int BACKGROUND_THREADS = 8;
 
@@ -89,6 +97,11 @@ public final class Node {
   /** With fewer hosts than this, the others cannot rebuild one. */
   private static final int REPLICAS = 3;
 
+  /** With none, a host never rehearses. See journal/rehearsal.md for what other counts gain. */
+  private static final int REHEARSED_QUERIES = Integer.getInteger("flotilla.rehearsal", 6_000);
+
+  private static final Duration CLOSING_TIME = Duration.ofSeconds(30);
+
   private final Path fleetPath;
   private final FleetFile fleet;
   private final NodeEntry self;
@@ -97,7 +110,11 @@ public final class Node {
   private final FairPool sqlMemory;
   private final PrometheusMeterRegistry metrics =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
-  private final NettyLoop loop = new NettyLoop(Halt::because);
+  private final NettyLoop loop;
+  private final SqlWorkers sqlWorkers;
+  private final ExecutorService background =
+      Executors.newFixedThreadPool(
+          BACKGROUND_THREADS, Thread.ofPlatform().name("background-", 1).daemon().factory());
   private final CertificateWatch tlsContexts =
       new CertificateWatch(metrics, InstantSource.system());
   private final RocksStore store;
@@ -108,6 +125,9 @@ public final class Node {
   /** What a clean stop starts on the loop, and waits for. */
   private final List<Supplier<CompletableFuture<Void>>> shutdownSteps = new ArrayList<>();
 
+  /** What the roles have opened, and only a node that ends before its process closes. */
+  private final Closer opened = Closer.create();
+
   private @Nullable ClientLoops clientLoops;
 
   /** Starts the node, which then runs until the process ends. SIGTERM stops it cleanly. */
@@ -116,16 +136,26 @@ public final class Node {
       throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
     try {
-      Node node = new Node(fleetPath, name, dataDir, sharedMemory, markDir);
-      node.serve();
+      Node node = new Node(fleetPath, name, dataDir, sharedMemory, markDir, Halt::because);
+      System.setProperty("org.sqlite.tmpdir", node.tempDir.toString());
+      node.attend(node.serve(node::takeProcess));
       Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     } catch (StoreFailure failure) {
       Halt.because(failure);
     }
   }
 
-  private Node(Path fleetPath, String name, Path dataDir, Path sharedMemory, Path markDir)
+  /** {@code halt} is given what the node cannot go on after. */
+  Node(
+      Path fleetPath,
+      String name,
+      Path dataDir,
+      Path sharedMemory,
+      Path markDir,
+      Consumer<Throwable> halt)
       throws IOException {
+    this.loop = new NettyLoop(halt);
+    this.sqlWorkers = new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES);
     this.fleetPath = fleetPath;
     this.dataDir = dataDir;
     this.fleet = FleetFile.read(fleetPath);
@@ -145,12 +175,11 @@ public final class Node {
     boolean onlyCopy = self.has(Role.HOST) && topology.with(Role.HOST).size() < REPLICAS;
     var settings =
         new RocksStore.Settings(dataDir, fleet.identity(name), onlyCopy, sharedMemory, markDir);
-    this.store = RocksStore.open(settings, loop, metrics, Halt::because);
+    this.store = RocksStore.open(settings, loop, metrics, halt);
 
     // Only now, with the store's lock held, is it certain that no other process uses the folder.
     this.tempDir = PrivateFiles.createFolder(dataDir.resolve("tmp"));
     MoreFiles.deleteDirectoryContents(tempDir, RecursiveDeleteOption.ALLOW_INSECURE);
-    System.setProperty("org.sqlite.tmpdir", tempDir.toString());
 
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
     FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
@@ -166,12 +195,12 @@ public final class Node {
             new SecureRandom(),
             network,
             store,
-            Executors.newFixedThreadPool(
-                BACKGROUND_THREADS, Thread.ofPlatform().name("background-", 1).daemon().factory()),
+            background,
             metrics);
   }
 
-  private void serve() throws IOException {
+  /** Starts the roles, and listens for peers and clients once {@code prepare} has had them. */
+  Roles serve(Preparation prepare) throws IOException {
     network.onIntroduced(context.roster()::adopt);
     loop.execute(() -> context.roster().watch(this::connect));
     if (self.has(Role.CONTROL)) {
@@ -180,14 +209,29 @@ public final class Node {
     Path note = self.has(Role.CONTROL) ? dataDir.resolve("backup-folder") : null;
     Backup backup = fleet.backup() == null ? null : fleet.backup().openForNode(fleet.id(), note);
     Roles roles = onLoop(() -> startRoles(backup));
-    if (self.has(Role.HOST) || self.has(Role.EDGE)) {
-      new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
-    }
+    prepare.accept(roles);
     listen(self.port(), network::bind);
     shutdownSteps.add(roles::handOver);
     if (roles.edge().isPresent()) {
       serveClients(roles.edge().get());
     }
+    return roles;
+  }
+
+  /** For the node whose process this is. */
+  private void takeProcess(Roles roles) throws IOException {
+    if (self.has(Role.HOST) || self.has(Role.EDGE)) {
+      new CrashNotices(context, dataDir, datagrams(), fleet.secrets().node()).start();
+    }
+    if (REHEARSED_QUERIES > 0) {
+      var rehearsal =
+          new StartRehearsal(fleet, sqlite::name, tempDir.resolve("rehearsal"), REHEARSED_QUERIES);
+      loop.execute(() -> roles.rehearseWith(rehearsal));
+    }
+  }
+
+  /** Watches the process, and tells operators of it. */
+  private void attend(Roles roles) throws IOException {
     MemoryCeilings.publish(fleet, metrics);
     HomeCore.keepNodeLoop(loop);
     roles.replicas().ifPresent(this::measureCpuFor);
@@ -287,28 +331,13 @@ public final class Node {
 
   private Roles.Services services() {
     String catalogUrl = fleet.effectiveCatalogUrl(fleetPath.toAbsolutePath().resolveSibling(""));
-    Scratch scratch = Scratch.in(tempDir);
-    Gauge.builder("flotilla.objects.scratch.bytes", scratch::heldBytes).register(metrics);
-    Loan.Lender spareMemory =
-        fleet.objectMemoryBytes() == null ? Loan.from(sqlMemory, loop) : Loan.Lender.NONE;
     return new Roles.Services(
-        () ->
-            new Sessions(
-                    sqlite.checked(),
-                    context.limits(),
-                    loop::nanoTime,
-                    tempDir,
-                    scratch,
-                    ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
-                    sqlMemory)
-                .keepingTo(context.level()::get)
-                .borrowingFrom(spareMemory, context.background())
-                .measuredBy(metrics),
-        new SqlWorkers(loop, SQL_THREADS, SqlThread.STACK_BYTES).measuredBy(metrics),
+        this::openSessions,
+        sqlWorkers.measuredBy(metrics),
         fleet.effectiveObjectMemoryBytes(),
         HotDatabases.HOT_PER_SECOND,
         Tuning.DEFAULT,
-        () -> new JdbcCatalogStore(catalogUrl, fleet.id()),
+        () -> openCatalog(catalogUrl),
         fleet.catalogOperationsPerSecond(),
         fleet.policy(),
         new EdgeSettings(
@@ -318,6 +347,33 @@ public final class Node {
             publicUrl(),
             requireNonNullElse(fleet.domain(), ""),
             new TrustedProxies(requireNonNullElse(fleet.trustedProxies(), List.of()))));
+  }
+
+  private Sessions openSessions() {
+    Scratch scratch = Scratch.in(tempDir);
+    Gauge.builder("flotilla.objects.scratch.bytes", scratch::heldBytes).register(metrics);
+    Loan.Lender spareMemory =
+        fleet.objectMemoryBytes() == null ? Loan.from(sqlMemory, loop) : Loan.Lender.NONE;
+    Sessions sessions =
+        new Sessions(
+            sqlite.checked(),
+            context.limits(),
+            loop::nanoTime,
+            tempDir,
+            scratch,
+            ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
+            sqlMemory);
+    opened.register(sessions::closeIdle);
+    return sessions
+        .keepingTo(context.level()::get)
+        .borrowingFrom(spareMemory, context.background())
+        .measuredBy(metrics);
+  }
+
+  private JdbcCatalogStore openCatalog(String url) {
+    JdbcCatalogStore catalog = new JdbcCatalogStore(url, fleet.id());
+    opened.register(catalog::close);
+    return catalog;
   }
 
   /** Empty has the edge take it from each request, which cannot show that it came under TLS. */
@@ -330,7 +386,7 @@ public final class Node {
     return new Certificates(fleetPath.toAbsolutePath().resolveSibling(""));
   }
 
-  private <T> T onLoop(Supplier<T> work) {
+  <T> T onLoop(Supplier<T> work) {
     return CompletableFuture.supplyAsync(work, loop).join();
   }
 
@@ -376,15 +432,34 @@ public final class Node {
         });
   }
 
+  /** Ends the node at once, and frees what it holds. The process goes on. */
+  void close() throws IOException {
+    closeLoops();
+    boolean isQuiet =
+        sqlWorkers.tryClose(CLOSING_TIME)
+            && MoreExecutors.shutdownAndAwaitTermination(background, CLOSING_TIME);
+    if (!isQuiet) {
+      // Closing the store under that thread would crash the process.
+      throw new IOException(
+          "a thread of " + self.name() + " does not end, so its store stays open");
+    }
+    opened.close();
+    store.close();
+  }
+
+  private void closeLoops() {
+    if (clientLoops != null) {
+      clientLoops.close();
+    }
+    loop.close();
+  }
+
   private void stop() {
     onLoop(() -> shutdownSteps.stream().map(Supplier::get).toList())
         .forEach(CompletableFuture::join);
     // Work that ends on other threads now finds the loop gone, which is no fault.
     Thread.setDefaultUncaughtExceptionHandler((_, _) -> {});
-    if (clientLoops != null) {
-      clientLoops.close();
-    }
-    loop.close();
+    closeLoops();
     store.quiesce();
     LOG.info("Node {} has stopped", self.name());
     Runtime.getRuntime().halt(0);

@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import com.google.common.primitives.Longs;
 import dev.flotilla.control.Control;
 import dev.flotilla.control.Witness;
 import dev.flotilla.control.placement.Inheritance;
@@ -11,6 +12,7 @@ import dev.flotilla.edge.audit.AuditLog;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.host.Host;
+import dev.flotilla.node.rehearsal.Curtain;
 import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.raft.Replicas;
@@ -60,6 +62,7 @@ public final class Roles {
   private @Nullable RoutingReplica replica;
   private @Nullable Control control;
   private @Nullable Host host;
+  private @Nullable Curtain curtain;
   private boolean stopping;
 
   private Roles(NodeContext context, Services services) {
@@ -102,6 +105,13 @@ public final class Roles {
 
   public Optional<Replicas> replicas() {
     return host().map(Host::replicas);
+  }
+
+  /** See {@link Curtain}. Call it on the loop, before any client is served. */
+  void rehearseWith(Curtain.Rehearser rehearser) {
+    if (curtain != null) {
+      curtain.lower(rehearser);
+    }
   }
 
   /** Lets something other than a role add to the node's status. */
@@ -181,9 +191,18 @@ public final class Roles {
               reporter,
               quotas);
       host.replicas().watchDisk(disk::isHung);
+      Curtain curtain =
+          new Curtain(
+              context,
+              host.replicas()::isCatchingUp,
+              () -> !host.replicas().leaderLogs().isEmpty());
+      this.curtain = curtain;
       host.replicas()
-          .watchStrain(
-              () -> Math.max(port.scheduler().strainNanos(), services.sqlWorkers().strainNanos()));
+          .watchStrain(() ->
+              Longs.max(
+                  port.scheduler().strainNanos(),
+                  services.sqlWorkers().strainNanos(),
+                  curtain.strainNanos()));
       host.replicas().askWitnessesBy(Gateways.toCentre(context));
       host.start();
       new Inheritance(context, directory::known).start();
@@ -191,13 +210,14 @@ public final class Roles {
       this.host = host;
       port.serve(host.queries());
       port.inquiries().answerFor(host.jobRunner().sender());
-      port.watchCatchUp(host.replicas()::isCatchingUp);
+      port.watchCatchUp(() -> host.replicas().isCatchingUp() || curtain.isDown());
       port.ackWith(host.replicas()::leaderAck);
 
       port.serveReads(host.readers()::newEngine);
       handOvers.add(host.readers()::report);
       handOvers.add(host.replicas()::handOver);
       describers.add(host::describe);
+      describers.add(curtain::describe);
       describers.add(directory::describeMissingReplicas);
       describers.add(reporter::describe);
     }

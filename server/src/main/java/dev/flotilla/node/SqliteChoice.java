@@ -44,6 +44,11 @@ final class SqliteChoice implements Supplier<Sqlite> {
     return (known == null ? choose() : known).library();
   }
 
+  /** The name of the library that {@link #get} gives. */
+  String name() {
+    return nameAt(choose().level());
+  }
+
   /** False while news of a higher level would give another SQLite. */
   boolean isCertain() {
     return nameAt(level.get()).equals(nameAt(level.release().newestLevel()));

@@ -11,6 +11,10 @@ public final class NodeCalls {
   public static final Method<Empty, NodeStatus> STATUS =
       new Method<>(400, "node.status", Lane.REQUEST, Empty.parser(), NodeStatus.parser());
 
+  /** Among what a status lists as stuck. Edges know it by its text. */
+  public static final String REHEARSING =
+      "it has just started, and rehearses before it takes shards and clients";
+
   /** One-way, to hosts: run no more of this database's SQL. */
   public static final Method<Suspect, Empty> QUARANTINE =
       new Method<>(420, "node.quarantine", Lane.REQUEST, Suspect.parser(), Empty.parser());

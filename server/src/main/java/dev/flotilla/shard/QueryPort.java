@@ -74,7 +74,7 @@ public final class QueryPort {
   /** Throws {@code UNAVAILABLE} while new clients would be served better by another edge. */
   public void checkRoomForClients() {
     if (isCatchingUp.getAsBoolean()) {
-      throw Code.UNAVAILABLE.because("the node has just started, and its replicas are catching up");
+      throw Code.UNAVAILABLE.because("the node has just started, and is catching up or rehearsing");
     }
   }
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofNanos;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Comparators;
 import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.raft.Envelope;
@@ -25,6 +26,7 @@ class NarrowLinkTest extends OneDatabase {
   private int writeBytes = 200_000;
   private Duration pause = ofMillis(500);
   private int largeWrites;
+  private Duration slowestWrite = Duration.ZERO;
   private long delayNanos;
 
   @Test
@@ -54,6 +56,40 @@ class NarrowLinkTest extends OneDatabase {
     rig.run(database, "INSERT INTO t VALUES (randomblob(4000000))");
 
     assertThat(ofNanos(world.nanos() - start)).isLessThan(ofSeconds(1));
+  }
+
+  @Test
+  void aFollowerThatReturnsSlowsNoWriter() {
+    writeBytes = 20_000;
+    writeOverNarrowLinksTo("c");
+    returnAfter(ofSeconds(10), "c");
+    world.runFor(ofSeconds(40));
+
+    assertThat(slowestWrite).isLessThan(ofMillis(200));
+    assertThatKeepsUp("c");
+  }
+
+  @Test
+  void unlessItCouldNeverCatchUp() {
+    writeBytes = 50_000;
+    writeOverNarrowLinksTo("c");
+    returnAfter(ofSeconds(5), "c");
+    world.runFor(ofSeconds(90));
+
+    assertThatKeepsUp("c");
+  }
+
+  private void returnAfter(Duration absence, String follower) {
+    world.machine(follower).pause();
+    world.runFor(absence);
+    world.machine(follower).resume();
+    slowestWrite = Duration.ZERO;
+  }
+
+  private void assertThatKeepsUp(String follower) {
+    long committed = matched.getOrDefault("b", Long.MAX_VALUE);
+    world.runFor(ofSeconds(1));
+    assertThat(matched.get(follower)).as("its log").isGreaterThanOrEqualTo(committed);
   }
 
   @Test
@@ -114,9 +150,11 @@ class NarrowLinkTest extends OneDatabase {
   }
 
   private void keepWriting(Database writer) {
+    long start = world.nanos();
     rig.send(rig.query(writer, "UPDATE t SET v = randomblob(%d)".formatted(writeBytes)))
         .thenAccept(answer -> {
           largeWrites += answer.getResults(0).hasOk() ? 1 : 0;
+          slowestWrite = Comparators.max(slowestWrite, ofNanos(world.nanos() - start));
           world.after(pause, () -> keepWriting(writer));
         });
   }

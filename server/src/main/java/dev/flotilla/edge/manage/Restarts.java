@@ -5,6 +5,7 @@ import com.google.common.collect.ListMultimap;
 import dev.flotilla.catalog.Quorums;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.wire.status.NodeStatus;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -64,6 +65,13 @@ final class Restarts {
     for (Group group : groupsByVoter.get(node)) {
       if (group.ready().stream().filter(stays).count() <= group.voters().size() / 2) {
         return Optional.of("shard " + group.shard() + " would have no quorum");
+      }
+    }
+    for (Group group : groupsByVoter.get(node)) {
+      for (String voter : group.voters()) {
+        if (!voter.equals(node) && reportOf(voter).getStuckList().contains(NodeCalls.REHEARSING)) {
+          return Optional.of(voter + " is still rehearsing");
+        }
       }
     }
     if (catalog.isVoter(node) && !catalog.canFence(stays.and(this::countsInCatalog))) {

@@ -2,6 +2,7 @@ package dev.flotilla.node.cpu;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.flotilla.limits.FairQueue;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Holdings;
@@ -77,6 +78,7 @@ public final class SqlWorkers implements TurnRunners {
   private int awake;
 
   private long progressNanos;
+  private boolean isClosed;
 
   public SqlWorkers(NettyLoop loop, int maxThreads, long stackBytes) {
     this.loop = loop;
@@ -148,6 +150,23 @@ public final class SqlWorkers implements TurnRunners {
     } finally {
       lock.unlock();
     }
+  }
+
+  /** Ends the threads, once the loop has ended. False if a task outlasts the patience. */
+  public boolean tryClose(Duration patience) {
+    List<Worker> all;
+    lock.lock();
+    try {
+      isClosed = true;
+      all = List.copyOf(workers);
+      while (!sleepers.isEmpty()) {
+        sleepers.pop().signal();
+      }
+    } finally {
+      lock.unlock();
+    }
+    all.forEach(worker -> Uninterruptibles.joinUninterruptibly(worker.thread, patience));
+    return all.stream().noneMatch(worker -> worker.thread.isAlive());
   }
 
   private void add(Queued queued) {
@@ -269,7 +288,7 @@ public final class SqlWorkers implements TurnRunners {
       }
     }
 
-    /** Null once it has been demoted, because only a new thread has the ordinary priority. */
+    /** Null at the end, or once it has been demoted: only a new thread has the usual priority. */
     private @Nullable Queued take(Niceness own) {
       lock.lock();
       try {
@@ -289,6 +308,9 @@ public final class SqlWorkers implements TurnRunners {
         awake += aside ? 1 : 0;
         aside = false;
         current = awaitTask();
+        if (current == null) {
+          return null;
+        }
         busy.add(current.tenant(), 1);
         progressNanos = loop.nanoTime();
         strain.onWaited(progressNanos - current.nanos(), progressNanos);
@@ -298,8 +320,8 @@ public final class SqlWorkers implements TurnRunners {
       }
     }
 
-    private Queued awaitTask() {
-      while (true) {
+    private @Nullable Queued awaitTask() {
+      while (!isClosed) {
         Queued next = tasks.poll(hasRoom);
         if (next != null) {
           tasks.charge(1);
@@ -307,6 +329,7 @@ public final class SqlWorkers implements TurnRunners {
         }
         sleep();
       }
+      return null;
     }
 
     private void sleep() {

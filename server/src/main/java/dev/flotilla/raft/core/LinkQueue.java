@@ -26,6 +26,9 @@ final class LinkQueue {
   /** If nothing arrives for this long, the messages were lost or their senders no longer lead. */
   private static final long LOST_NANOS = SECONDS.toNanos(2);
 
+  /** It outlasts the next tick, even a late one. */
+  private static final long COMEBACK_NANOS = SECONDS.toNanos(1);
+
   private long windowBytes = LEAST_WINDOW_BYTES;
   private long sentBytes;
   private long receivedBytes;
@@ -35,6 +38,7 @@ final class LinkQueue {
   private long comingBytes;
 
   private long admittedNanos;
+  private long comebackUntilNanos;
 
   Place onSent(int bytes, long now) {
     if (sentBytes == receivedBytes) {
@@ -68,6 +72,16 @@ final class LinkQueue {
     }
     long queuedBytes = now - movedNanos > LOST_NANOS ? 0 : sentBytes - receivedBytes;
     return queuedBytes + comingBytes >= windowBytes;
+  }
+
+  /** Call it at each tick of some shard's {@link Comeback}. */
+  void onComeback(long now) {
+    comebackUntilNanos = now + COMEBACK_NANOS;
+  }
+
+  /** Whether it is full of what is being written, and not of what a follower has missed. */
+  boolean isOutrun(long now) {
+    return isFull(now) && now >= comebackUntilNanos;
   }
 
   void onAdmitted(int bytes, long now) {

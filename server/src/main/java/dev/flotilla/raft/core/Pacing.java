@@ -60,7 +60,8 @@ public final class Pacing {
       if (turn.come.isDone() || turn.raft.role() != turn.leader) {
         turn.come.complete(null);
       } else if (turn.hasTime.getAsBoolean() && !turn.leader.handover().isUnderWayOrPrepared()) {
-        if (paced(turn).stream().noneMatch(it -> it.link.isFull(now))) {
+        if (paced(turn).stream().noneMatch(it -> it.link.isOutrun(now))
+            && hasQuorumRoom(turn, now)) {
           admit(turn, now);
         }
       } else if (turn.bytes < BULKY_BYTES

@@ -58,6 +58,7 @@ public final class Progress {
   private final Log log;
   private final String follower;
   private final Deque<Flight> flights = new ArrayDeque<>();
+  private final Comeback comeback = new Comeback();
   private long flightBytes;
   private long stream;
 
@@ -328,6 +329,18 @@ public final class Progress {
     heldBackTicks = !isSilent() && isHeldBack() ? heldBackTicks + 1 : 0;
     refusedTicks = Math.min(refusedTicks + 1, 2 * ROOM_TICKS);
     refusingTicks = isRefusing() ? refusingTicks + 1 : 0;
+    followComeback();
+  }
+
+  private void followComeback() {
+    if (isSilent() || isBehindLog()) {
+      comeback.onAway(log.lastIndex());
+    } else {
+      comeback.tick(received, log.lastIndex());
+    }
+    if (comeback.isUnderWay() && !isBehindLog()) {
+      link.onComeback(raft.now());
+    }
   }
 
   /** Sends one message of entries. Call it only if it {@link #canSendMore}. */
@@ -463,6 +476,9 @@ public final class Progress {
   }
 
   private void restartAfter(long index) {
+    if (index < earlierCommits[LAG_TICKS]) {
+      comeback.onAway(log.lastIndex());
+    }
     stream++;
     match = Math.min(match, index);
     matchWithState = Math.min(matchWithState, match);

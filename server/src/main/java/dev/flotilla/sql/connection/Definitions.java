@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
+import dev.flotilla.sql.text.JsonInputs;
+import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.sqlite.Statement;
@@ -82,6 +84,20 @@ final class Definitions {
 
   boolean mayHaveIndexLists() {
     return hasAny("main", "type = 'view' AND instr(lower(name), '" + IndexLists.VIEW + "')");
+  }
+
+  /** Whether a table or an index names a function that tells JSON from other text. */
+  boolean mayEmbedJson() {
+    refresh(/* needsMain= */ false);
+    return mayEmbedJson("main") || (!temporary.isEmpty() && mayEmbedJson("temp"));
+  }
+
+  private boolean mayEmbedJson(String database) {
+    return searches.computeIfAbsent(
+        ("SELECT sql FROM %s.sqlite_schema WHERE type IN ('table', 'index')"
+                + " AND (instr(lower(sql), 'json') OR instr(lower(sql), 'subtype'))")
+            .formatted(database),
+        query -> column(query).stream().map(SqlTokens::words).anyMatch(JsonInputs::mayEmbed));
   }
 
   /** It asks SQLite, which spares a copy of a schema that is too large to read from the pages. */

@@ -641,6 +641,10 @@ public final class Runner {
                 && (freshness.isAheadOfSchema() || isTied()));
     if (mayMatter && prepared.kind().changesRows() && !prepared.keepsIndexesSound()) {
       sandbox.terms().beforeLongWork();
+      // A migration's own definitions are far quicker to read than the programs of its writes.
+      if (freshness.hasDefinedInMain() && !whileCompiling(definitions::mayEmbedJson)) {
+        return;
+      }
       var _ =
           whileCompiling(() -> {
             JsonIndexCheck.check(prepared, definitions);

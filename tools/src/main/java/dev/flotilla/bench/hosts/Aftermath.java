@@ -1,6 +1,10 @@
 package dev.flotilla.bench.hosts;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.measure.Sample;
 import dev.flotilla.bench.measure.Sample.Kind;
 import dev.flotilla.bench.measure.Waits;
@@ -8,6 +12,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -49,6 +55,32 @@ record Aftermath(List<List<Sample>> seconds) {
         .map(five -> five.stream().flatMap(List::stream).toList())
         .map(all -> 100 * all.stream().filter(isGood).count() / Math.max(1, all.size()))
         .toList();
+  }
+
+  Aftermath only(Predicate<Sample> wanted) {
+    return new Aftermath(seconds.stream().map(it -> it.stream().filter(wanted).toList()).toList());
+  }
+
+  /** How many had no answer, by the code that they got. */
+  Map<String, Long> failures() {
+    Map<String, Long> counts = new TreeMap<>();
+    for (Sample sample : Iterables.concat(seconds)) {
+      if (sample.verdict() instanceof Verdict.Failed failed) {
+        counts.merge(failed.code(), 1L, Long::sum);
+      }
+    }
+    return counts;
+  }
+
+  String figures(Duration timeout) {
+    long longestNanos =
+        seconds.stream().flatMap(List::stream).mapToLong(Sample::waitNanos).max().orElse(0);
+    return "p99 ms %s, and of each 5 s %s, longest %s, failed %s"
+        .formatted(
+            p99sOfEach(seconds.size(), timeout).getFirst(),
+            p99sOfEach(5, timeout),
+            NANOSECONDS.toMillis(longestNanos),
+            failures());
   }
 
   /** The p99 of each {@code length} seconds, in ms. */

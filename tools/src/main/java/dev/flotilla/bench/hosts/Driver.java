@@ -1,5 +1,7 @@
 package dev.flotilla.bench.hosts;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import com.google.common.collect.Streams;
 import dev.flotilla.bench.load.Doors;
 import dev.flotilla.bench.load.Load;
@@ -53,6 +55,17 @@ final class Driver {
 
   Span offer(double rate, int seconds) throws IOException, InterruptedException {
     return run(rate, scaledTo(rate), seconds, Double.POSITIVE_INFINITY);
+  }
+
+  /** The hot database gets {@code hotRate}, and the others their share of {@code rate}. */
+  Offer flood(double rate, double hotRate, Consumer<Sample> others, Consumer<Sample> hot) {
+    checkArgument(parts.size() == 2, "only the region's load has a hot database");
+    Traffic ordinary = parts.getFirst();
+    Rates usual = scaledTo(rate).apply(ordinary.workload());
+    return new Offer(
+        List.of(
+            start(ordinary, doors, usual, new Tally(timeout()), others),
+            start(parts.getLast(), doors, Rates.steady(hotRate, 0), new Tally(timeout()), hot)));
   }
 
   /** Ends as soon as the rate can no longer be held. */

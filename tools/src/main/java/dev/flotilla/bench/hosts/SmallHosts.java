@@ -56,9 +56,11 @@ public final class SmallHosts implements Callable<Integer> {
         "RATE: that many queries a second, with the load's share of lifecycles.",
         "peak: find the highest rate with 99.99%% answered within a second.",
         "N%%: that share of the peak. lifecycles: 200 a second, and no query.",
+        "flood=RATE: the hot database gets that, beside the others' last rate.",
         "memory: at the last rate, print each host's memory after each minute.",
-        "crash: at the last rate, kill and start every node. kill: kill one host.",
-        "return: at the last rate, start a host that was killed."
+        "The faults come at the last rate. crash: kill and start every node.",
+        "kill, pause: one host is away for so long. return: it is back for so long.",
+        "slow: it keeps a third of its CPU. upgrade: restart each host in turn."
       })
   List<Step> steps = List.of();
 
@@ -146,7 +148,7 @@ public final class SmallHosts implements Callable<Integer> {
         Runtime.getRuntime().removeShutdownHook(cleanUp);
       }
       Doors doors = Doors.among(cluster.edges(), homeEdges.size(), workloads.getFirst().remote);
-      return measure(cluster, parts, doors, filled);
+      return measure(cluster, pinned.cores(), parts, doors, filled);
     }
   }
 
@@ -182,7 +184,8 @@ public final class SmallHosts implements Callable<Integer> {
     return population;
   }
 
-  private int measure(ClusterFile cluster, List<Traffic> parts, Doors doors, boolean usedBefore)
+  private int measure(
+      ClusterFile cluster, Cores pinned, List<Traffic> parts, Doors doors, boolean usedBefore)
       throws IOException, InterruptedException {
     Tally all = new Tally(parts.getFirst().workload().timeout());
     List<Audit> audits =
@@ -194,7 +197,8 @@ public final class SmallHosts implements Callable<Integer> {
     SlowQueries slow = new SlowQueries();
     try (LocalFleet fleet = new LocalFleet(cluster)) {
       Driver driver = new Driver(parts, doors, fleet, slowFile == null ? all : all.andThen(slow));
-      StepRunner runner = new StepRunner(driver, new Outages(driver, cluster, fleet), System.out);
+      Outages outages = new Outages(driver, cluster, fleet, pinned.hosts().getFirst());
+      StepRunner runner = new StepRunner(driver, outages, System.out);
       Step own = new Step(Step.Kind.RATE, (int) driver.ownRate(), Step.MINUTE);
       for (Step step : steps.isEmpty() ? List.of(own, own) : steps) {
         runner.take(step);

@@ -36,6 +36,7 @@ final class StepRunner {
         lastRate = peak * step.number() / 100;
         print(step.number() + "%", driver.offer(lastRate, step.seconds()));
       }
+      case FLOOD -> out.println(Flood.measure(driver, lastRate, step.number(), step.seconds()));
       case PEAK -> {
         peak = Peak.find(lastRate, step.seconds(), this::holds);
         out.println("peak " + Math.round(peak) + "/s");
@@ -44,8 +45,12 @@ final class StepRunner {
           print("lifecycles", driver.lifecyclesAlone(LIFECYCLES_ALONE, step.seconds()));
       case MEMORY -> watchMemory(step.seconds());
       case CRASH -> out.println(outages.killAll(lastRate, step.seconds()));
-      case KILL -> out.println(outages.killOneHost(lastRate, step.seconds()));
-      case RETURN -> out.println(outages.bringBackOneHost(lastRate, step.seconds()));
+      case KILL -> out.println(outages.killOneHost(lastRate, step.seconds(), /* backSeconds= */ 0));
+      case RETURN ->
+          out.println(outages.killOneHost(lastRate, Outages.ABSENCE_SECONDS, step.seconds()));
+      case PAUSE -> out.println(outages.pauseOneHost(lastRate, step.seconds()));
+      case SLOW -> out.println(outages.slowOneHost(lastRate, step.seconds()));
+      case UPGRADE -> out.println(outages.upgrade(lastRate));
     }
   }
 

@@ -52,7 +52,7 @@ public final class LocalFleet implements AutoCloseable {
   }
 
   /** Sends SIGTERM, and waits for the clean stop. */
-  void stop(Node node) throws InterruptedException {
+  public void stop(Node node) throws InterruptedException {
     process(node).destroy();
     await("the node to stop", () -> refusesConnections(node));
   }
@@ -73,11 +73,11 @@ public final class LocalFleet implements AutoCloseable {
     }
   }
 
-  void pause(Node node) throws IOException, InterruptedException {
+  public void pause(Node node) throws IOException, InterruptedException {
     signal(node, "STOP");
   }
 
-  void resume(Node node) throws IOException, InterruptedException {
+  public void resume(Node node) throws IOException, InterruptedException {
     signal(node, "CONT");
   }
 
@@ -158,8 +158,18 @@ public final class LocalFleet implements AutoCloseable {
   }
 
   public void awaitReadiness(ClusterFile.Edge edge) throws InterruptedException {
+    await("an edge to be ready", () -> isReady(edge));
+  }
+
+  public boolean isReady(ClusterFile.Edge edge) {
+    return http.getText(edge.url().resolve("/ready"), CALL).join().ok();
+  }
+
+  /** Waits until the node says that another may be stopped. */
+  public void awaitFullWeight(Node node) throws InterruptedException {
     await(
-        "an edge to be ready", () -> http.getText(edge.url().resolve("/ready"), CALL).join().ok());
+        node.name() + " to be ready",
+        () -> http.getText(node.metricsUrl().resolve("/ready"), CALL).join().ok());
   }
 
   /** Waits until every shard has all its replicas, and is led from its home site. */

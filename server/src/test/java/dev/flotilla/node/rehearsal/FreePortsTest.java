@@ -1,4 +1,4 @@
-package dev.flotilla.cli;
+package dev.flotilla.node.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package dev.flotilla.cli;
+package dev.flotilla.node.rehearsal;
 
 import com.google.common.io.Closer;
 import java.io.IOException;
@@ -10,10 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Finds ports on loopback that are free for both TCP and UDP, since a node's port takes both. */
-final class FreePorts {
+public final class FreePorts {
   private FreePorts() {}
 
-  static List<Integer> find(int count) throws IOException {
+  public static List<Integer> find(int count) throws IOException {
     List<Integer> ports = new ArrayList<>();
     // Every socket stays open to the end, so that the kernel offers no port twice.
     try (Closer tried = Closer.create()) {

@@ -1,0 +1,38 @@
+# Rehearsing before a host takes shards and clients
+
+**Problem.** A host that returned under load stalled twice, as its clients came and as its shards came, although [both were paced](coming-back.md). The worst 5 s had a p99 of 400 to 800 ms.
+Profiles gave 16 of a cold host's first 27 CPU seconds to loading, compiling and slow code, and 3 to cold data. JDK 25 saves no machine code, so only running the code compiles it.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| A better recording for the AOT cache, other thresholds, fewer tiers | Measured in a study. None gained more than a few seconds. |
+| More SQL on databases in memory | `SqlDrill` does that. It misses the edge, tokens, the leader and the management calls. |
+| Mirror real reads to the returning host | On paper. It warms neither the edge nor writes, and runs tenants' SQL that nobody asked for. |
+| A private fleet on stores in memory | On paper. Closing it is safer, but its compiled code would know another class of store, and be thrown away at the first real query. |
+| A private fleet of real nodes, loaded from a second JVM for a fixed time | The study's trial. Its worst 5 s had 42 to 55 ms, but clients came back after a minute, the second JVM was outside the budget, and it leaked 100 threads. |
+| The same, with a small load in the node's own JVM, that ends by a count | Chosen. |
+
+## What keeps it out of the way
+
+| Question | Answer | Set aside |
+|---|---|---|
+| When is it worth it? | When the nearest edges each serve over 1,000 queries a second. The status call already says so, also in 0.5.0. | The rate of the log, which misses reads. Rehearsing always, which would slow every test and every laptop. |
+| How are shards kept away? | The host reports a strain of 250 ms. Leaders already give shards back eight times more slowly to a follower that is more strained than they are. | Declining to lead, which would also refuse a leader that must go. |
+| How does it end early? | A leader whose own queries wait longer gives a shard back at the usual time, and leading anything ends the rehearsal. So no message changed, and a roll from 0.5.0 gets all of it. | Polling the survivors, whose status has no measure of strain. |
+
+The test of what is left behind found one thread: the JVM starts its thread for time-outs at the first use, and it was born with the rehearsal's low priority.
+
+## How long
+
+`bin/load usual 4000:30 return:30 --databases 24000`, one run each, side by side on an Intel machine whose other cores were busy. Each host has one core.
+
+| Queries rehearsed | p99 of the worst 5 s, as the clients come; as the shards come | Seconds until the clients are back; all shards |
+|---|---|---|
+| None | 726; 199 ms | 8; 28 |
+| 4,000 | 71; 68 | 20; 35 |
+| 15,000 | 72; 76 | 36; 49 |
+
+We had guessed that the rehearsal must be long enough for the second compiler. It need not be: the stalls were the loading of classes and the first compiler, which the AOT cache starts at a method's first call.
+What is left does not depend on the count, so it is cold data: the edge's tokens and routes, and the databases' wakes.

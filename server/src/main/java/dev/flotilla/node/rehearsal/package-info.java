@@ -1,0 +1,2 @@
+/** When a host that has started rehearses, and the load that it rehearses with. */
+package dev.flotilla.node.rehearsal;
