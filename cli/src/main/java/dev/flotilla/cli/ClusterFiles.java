@@ -6,8 +6,10 @@ import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 
 /** Writes {@code cluster.json}, which is a fleet as its tools see it. */
 final class ClusterFiles {
@@ -31,13 +33,15 @@ final class ClusterFiles {
 
   static ClusterFile write(Path folder, FleetFile fleet, List<ClusterFile.Node> nodes)
       throws IOException {
-    List<ClusterFile.Edge> edges =
-        fleet.nodes().stream()
-            .filter(node -> node.has(Role.EDGE) && !node.drains())
-            .map(node -> new ClusterFile.Edge(node.site(), node.region(), fleet.edgeUrl(node)))
-            .toList();
-    ClusterFile cluster = new ClusterFile(fleet.adminToken(), edges, nodes);
+    ClusterFile cluster = new ClusterFile(fleet.adminToken(), edges(fleet, fleet::edgeUrl), nodes);
     PrivateFiles.write(folder.resolve(ClusterFile.NAME), cluster.toJson());
     return cluster;
+  }
+
+  static List<ClusterFile.Edge> edges(FleetFile fleet, Function<NodeEntry, URI> url) {
+    return fleet.nodes().stream()
+        .filter(node -> node.has(Role.EDGE) && !node.drains())
+        .map(node -> new ClusterFile.Edge(node.site(), node.region(), url.apply(node)))
+        .toList();
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.cli;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Comparator.comparing;
 import static java.util.stream.Collectors.toSet;
@@ -30,6 +31,13 @@ import java.util.TreeSet;
 record FleetChange(ManagementClient admin, FleetFolder folder, FleetFile earlier, FleetFile fleet) {
   private static final Duration POLL = Duration.ofMillis(500);
   private static final Duration DRAIN_PATIENCE = Duration.ofMinutes(2);
+
+  static void checkSameTls(FleetFile earlier, FleetFile fleet) {
+    checkArgument(
+        fleet.nodesUseTls() == earlier.nodesUseTls(),
+        "the running nodes could not talk to the new ones; set node_tls to %s",
+        earlier.nodesUseTls());
+  }
 
   /** Each step can be repeated. Gives the answers for the nodes that it changed. */
   List<JsonNode> apply() throws IOException, InterruptedException {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "fleet",
     description = "Prepare, change or upgrade a fleet that runs on separate machines.",
-    subcommands = UpgradeCommand.class,
+    subcommands = {UpgradeCommand.class, ChartCommand.class},
     footerHeading = Main.EXAMPLES,
     footer = {
       "  flotilla fleet init topology.json --dir production",
@@ -49,8 +49,7 @@ final class FleetCommand {
     FleetFile earlier = folder.read();
     FleetFile fleet = FleetFolder.revise(earlier, topology);
     checkArgument(
-        earlier == null
-            || (shape(earlier).equals(shape(fleet)) && leavers(earlier).equals(leavers(fleet))),
+        earlier == null || haveSameNodes(earlier, fleet),
         "`fleet init` cannot change the nodes of the fleet in %s; use `fleet apply` while it runs",
         dir);
     checkArgument(earlier != null || leavers(fleet).isEmpty(), "a new fleet has no node to drain");
@@ -140,10 +139,7 @@ final class FleetCommand {
     FleetFile earlier = folder.read();
     checkArgument(earlier != null, "%s holds no fleet; make one with `fleet init`", folder.dir());
     FleetFile fleet = FleetFolder.revise(earlier, topology);
-    checkArgument(
-        fleet.nodesUseTls() == earlier.nodesUseTls(),
-        "the running nodes could not talk to the new ones; set node_tls to %s",
-        earlier.nodesUseTls());
+    FleetChange.checkSameTls(earlier, fleet);
 
     List<JsonNode> changed = new FleetChange(target.admin(), folder, earlier, fleet).apply();
 
@@ -156,6 +152,10 @@ final class FleetCommand {
     }
     text.append("Follow the fleet with `flotilla status`.");
     target.print(ManagementClient.object().putPOJO("nodes", changed), text);
+  }
+
+  static boolean haveSameNodes(FleetFile one, FleetFile other) {
+    return shape(one).equals(shape(other)) && leavers(one).equals(leavers(other));
   }
 
   private static Set<Topology.Node> shape(FleetFile fleet) {

@@ -47,7 +47,7 @@ record FleetFolder(Path dir) {
     return fleet.onlyFor() != null;
   }
 
-  private Path bundleOf(NodeEntry node) {
+  Path bundleOf(NodeEntry node) {
     return dir.resolve("nodes").resolve(node.name());
   }
 

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.CharMatcher;
+import com.google.common.base.Suppliers;
 import dev.flotilla.client.AccountClient;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.client.DatabaseClient;
@@ -17,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,6 +69,7 @@ final class Target {
       description = "The fleet's admin token [FLOTILLA_ADMIN_TOKEN].")
   private @Nullable String adminToken = System.getenv("FLOTILLA_ADMIN_TOKEN");
 
+  private final Supplier<Http> http = Suppliers.memoize(Http::new);
   private @Nullable EdgeClient edge;
   private @Nullable Organization organization;
 
@@ -85,10 +88,15 @@ final class Target {
 
   EdgeClient edge() throws IOException {
     if (edge == null) {
-      Http http = new Http();
-      edge = new EdgeClient(http, url == null ? firstLiveEdge(http) : parse(url), TIMEOUT);
+      edge =
+          new EdgeClient(http.get(), url == null ? firstLiveEdge(http.get()) : parse(url), TIMEOUT);
     }
     return edge;
+  }
+
+  /** Has the next call look for a live edge again. */
+  void leaveEdge() {
+    edge = null;
   }
 
   boolean isOperator() {

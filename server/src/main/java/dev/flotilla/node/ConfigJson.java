@@ -7,20 +7,28 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonParseException;
+import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationContext;
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonDeserializer;
 import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.cfg.EnumFeature;
+import com.fasterxml.jackson.databind.deser.std.StringDeserializer;
 import com.fasterxml.jackson.databind.exc.InvalidNullException;
 import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Strings;
 import com.google.common.primitives.Primitives;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.storage.FileChecks;
@@ -45,10 +53,41 @@ final class ConfigJson {
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .enable(DeserializationFeature.FAIL_ON_NUMBERS_FOR_ENUMS)
           .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+          .addModule(new SimpleModule().addDeserializer(String.class, new TextOrReference()))
           .build();
 
   /** Requests and answers are held whole in memory, in arrays. */
   private static final long MAX_INT_LIMIT = 512 << 20;
+
+  /** In place of any text, {@code {"env": NAME}} or {@code {"file": PATH}} says where it is. */
+  private static final class TextOrReference extends JsonDeserializer<String> {
+    @Override
+    public String deserialize(JsonParser parser, DeserializationContext context)
+        throws IOException {
+      if (!parser.isExpectedStartObjectToken()) {
+        return StringDeserializer.instance.deserialize(parser, context);
+      }
+      JsonNode reference = context.readTree(parser);
+      boolean isEnv = reference.has("env");
+      String where = reference.path(isEnv ? "env" : "file").textValue();
+      checkArgument(
+          where != null && reference.size() == 1,
+          "it must be a string, {\"env\": NAME} or {\"file\": PATH}");
+      String text =
+          Strings.nullToEmpty(isEnv ? System.getenv(where) : contentOf(Path.of(where))).strip();
+      checkArgument(!text.isEmpty(), "%s is empty or not set", where);
+      return text;
+    }
+
+    private static String contentOf(Path file) {
+      checkArgument(file.isAbsolute(), "%s must be an absolute path", file);
+      try {
+        return CharMatcher.is('\uFEFF').trimLeadingFrom(Files.readString(file));
+      } catch (IOException e) {
+        throw new IllegalArgumentException("cannot read " + file + ": " + e, e);
+      }
+    }
+  }
 
   private ConfigJson() {}
 

@@ -266,9 +266,12 @@ public record FleetFile(
 
   /** Where clients reach an edge. */
   public URI edgeUrl(NodeEntry edge) {
-    return edge.publicUrl() != null
-        ? URI.create(edge.publicUrl())
-        : edge.httpUrl(servesHttps(edge) ? "https" : "http");
+    return edge.publicUrl() != null ? URI.create(edge.publicUrl()) : ownUrl(edge);
+  }
+
+  /** Where an edge itself listens. */
+  public URI ownUrl(NodeEntry edge) {
+    return edge.httpUrl(servesHttps(edge) ? "https" : "http");
   }
 
   /**

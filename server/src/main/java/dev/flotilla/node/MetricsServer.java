@@ -2,6 +2,7 @@ package dev.flotilla.node;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Stopwatch;
 import com.sun.management.ThreadMXBean;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
@@ -23,8 +24,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
- * Serves {@code /metrics} for Prometheus, {@code /health} and {@code /ready}. It has threads of its
- * own, so a scrape never delays the loop.
+ * Serves {@code /metrics} for Prometheus, {@code /health}, {@code /ready} and {@code /started}. It
+ * has threads of its own, so a scrape never delays the loop.
  */
 final class MetricsServer {
   private static final int LOOP_PATIENCE_SECONDS = 5;
@@ -45,11 +46,19 @@ final class MetricsServer {
     new ProcessorMetrics().bindTo(metrics);
     new UptimeMetrics().bindTo(metrics);
 
+    Stopwatch uptime = Stopwatch.createStarted();
     HttpServer server = HttpServer.create(address, /* backlog= */ 0);
     server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
     server.createContext("/metrics", exchange -> answer(exchange, 200, metrics.scrape()));
     server.createContext("/health", exchange -> judge(exchange, monitor, _ -> List.of()));
     server.createContext("/ready", exchange -> judge(exchange, monitor, NodeMonitor::unreadiness));
+    server.createContext(
+        "/started",
+        exchange ->
+            judge(
+                exchange,
+                monitor,
+                status -> NodeMonitor.unfinishedStart(status, uptime.elapsed())));
     server.start();
   }
 

@@ -23,6 +23,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.fleet.Twins;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Loan;
@@ -268,6 +269,9 @@ public final class Node {
   private Roles startRoles(@Nullable Backup backup) {
     Roles roles = Roles.start(context, services());
     roles.describeWith(this::describeRefusedPeers);
+    Twins twins = new Twins(loop::nanoTime);
+    network.onDialled(twins::onDialled);
+    roles.describeWith(twins::describe);
     roles.describeWith(sqlite::describe);
     Threads threads = new RealThreads();
     roles

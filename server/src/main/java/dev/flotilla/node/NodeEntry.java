@@ -85,6 +85,11 @@ public record NodeEntry(
     this(name, site, region, roles, host, bind, port, metricsPort, httpPort, publicUrl, null);
   }
 
+  public NodeEntry draining() {
+    return new NodeEntry(
+        name, site, region, roles, host, bind, port, metricsPort, httpPort, publicUrl, true);
+  }
+
   public boolean drains() {
     return requireNonNullElse(drain, false);
   }

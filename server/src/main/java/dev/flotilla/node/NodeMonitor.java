@@ -18,6 +18,7 @@ import java.util.function.ToDoubleFunction;
 /** Watches a node from a thread of its own, and keeps its load and its status ready as gauges. */
 final class NodeMonitor {
   private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration TIME_TO_FIND_PEERS = Duration.ofSeconds(30);
 
   private final NodeContext context;
   private final Supplier<NodeStatus> roles;
@@ -85,6 +86,19 @@ final class NodeMonitor {
       }
     }
     return reasons;
+  }
+
+  /**
+   * The reasons that are this node's own to end. A shard with no leader, or a peer that is down,
+   * looks the same at first as a node that has not yet found them, so those count for a while too.
+   */
+  static List<String> unfinishedStart(NodeStatus status, Duration uptime) {
+    if (uptime.compareTo(TIME_TO_FIND_PEERS) < 0) {
+      return unreadiness(status);
+    }
+    List<ReplicaStatus> led =
+        status.getReplicasList().stream().filter(it -> !isLeaderless(it)).toList();
+    return unreadiness(status.toBuilder().clearStuck().clearReplicas().addAllReplicas(led).build());
   }
 
   private static boolean isLeaderless(ReplicaStatus replica) {

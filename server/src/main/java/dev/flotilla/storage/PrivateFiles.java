@@ -38,8 +38,11 @@ public final class PrivateFiles {
     return folder;
   }
 
+  /** Another user's file may be shared through a group that only reads, as a pod's Secret is. */
   public static void checkOwnerOnly(Path file) throws IOException {
-    if (!PosixFilePermissions.toString(Files.getPosixFilePermissions(file)).endsWith("------")) {
+    String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(file));
+    boolean isOwn = Files.getOwner(file).equals(Files.getOwner(Path.of("/proc/self")));
+    if (!mode.endsWith("------") && (isOwn || !mode.endsWith("r-----"))) {
       throw new IOException(
           file + " holds secrets but is open to other users; run chmod 600 on it");
     }

@@ -36,6 +36,7 @@ final class Handshake {
   final LevelExchange levels;
 
   private final SecureRandom random = new SecureRandom();
+  private final long process = random.nextLong();
   private final String self;
   private final Set<String> nodes;
   private final HashFunction hmac;
@@ -62,6 +63,7 @@ final class Handshake {
         .setLane(lane)
         .setNonce(nonce())
         .setLevels(levels.own())
+        .setProcess(process)
         .build();
   }
 

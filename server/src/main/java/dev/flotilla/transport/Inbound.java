@@ -11,6 +11,7 @@ import dev.flotilla.wire.transport.Proof;
 import dev.flotilla.wire.transport.Welcome;
 import io.netty.channel.Channel;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
@@ -65,6 +66,10 @@ final class Inbound implements FrameSocket.Owner {
     this.answers = new Answers(endpoint, connection);
     this.handshakeTimer = endpoint.loop().schedule(HANDSHAKE_TIME, connection::abort);
     this.lastAliveNanos = endpoint.loop().nanoTime();
+  }
+
+  String remoteHost() {
+    return channel.remoteAddress() instanceof InetSocketAddress it ? it.getHostString() : "";
   }
 
   FrameSocket connection() {

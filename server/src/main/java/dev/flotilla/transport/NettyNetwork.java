@@ -27,6 +27,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** The production network: TCP on the node's loop. A node's calls to itself are never encoded. */
@@ -51,6 +52,7 @@ public final class NettyNetwork implements Network {
   private final OpenCalls ownCalls;
   private final QueryLinks queryLinks;
   private Consumer<NodeRecord> onIntroduced = _ -> {};
+  private BiConsumer<Hello, String> onDialled = (_, _) -> {};
 
   /** Makes no connection until one is needed. */
   public NettyNetwork(
@@ -108,6 +110,13 @@ public final class NettyNetwork implements Network {
    */
   public void onIntroduced(Consumer<NodeRecord> listener) {
     onIntroduced = listener;
+  }
+
+  /**
+   * Hears of each connection that a peer has made and proved, and of the address that it is from.
+   */
+  public void onDialled(BiConsumer<Hello, String> listener) {
+    onDialled = listener;
   }
 
   /** A sentence for each peer with whose release or level this node cannot run. */
@@ -257,6 +266,7 @@ public final class NettyNetwork implements Network {
 
   private void onAccepted(Hello hello, Inbound inbound) {
     strangers.remove(inbound.connection());
+    onDialled.accept(hello, inbound.remoteHost());
     if (hello.hasRecord()) {
       onIntroduced.accept(hello.getRecord());
     }

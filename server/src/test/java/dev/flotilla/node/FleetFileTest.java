@@ -175,6 +175,46 @@ class FleetFileTest {
   }
 
   @Test
+  void anyTextMayComeFromAFileOrAVariable() throws IOException {
+    Path file = Files.writeString(folder.resolve("secret"), "\uFEFF" + "f".repeat(32) + "\r\n");
+    FleetFile fleet =
+        read(
+            FLEET
+                .replace('"' + SECRET + '"', "{\"file\": \"%s\"}".formatted(file))
+                .replace("\"test\"", "{\"env\": \"PATH\"}"));
+
+    assertThat(fleet.secrets().tokens()).containsExactly("f".repeat(32));
+    assertThat(fleet.id()).isEqualTo(System.getenv("PATH"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"env": "NOBODY_SETS_THIS"}  | NOBODY_SETS_THIS is empty or not set
+          {"file": "/no/such/file"}    | cannot read /no/such/file
+          {"file": "secret"}           | absolute
+          {"env": "PATH", "file": "/"} | must be a string
+          {"vault": "x"}               | must be a string
+          """)
+  void aReferenceThatLeadsNowhereIsNamed(String reference, String explanation) {
+    assertThatIOException()
+        .isThrownBy(() ->
+            read(FLEET.replace("\"limits\"", "\"catalog_url\": " + reference + ", \"limits\"")))
+        .withMessageContainingAll("catalog_url", explanation);
+  }
+
+  @Test
+  void refusesItsOwnFileIfAGroupCanReadIt() throws IOException {
+    read(FLEET);
+    Path file = folder.resolve(FleetFile.NAME);
+    Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--r-----"));
+
+    assertThatIOException().isThrownBy(() -> FleetFile.read(file)).withMessageContaining("chmod");
+  }
+
+  @Test
   void refusesFileThatOthersCanRead() throws IOException {
     read(FLEET);
     Path file = folder.resolve(FleetFile.NAME);

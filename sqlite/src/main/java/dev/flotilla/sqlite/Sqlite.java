@@ -6,7 +6,6 @@ import static dev.flotilla.sqlite.NativeFunction.find;
 import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
 import java.net.URI;
-import java.net.URL;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
@@ -103,10 +102,14 @@ public final class Sqlite {
     }
   }
 
-  /** The build puts it beside the jar or folder that holds this class. */
+  /**
+   * The build puts it beside the jar or folder that holds this class. The class's code source would
+   * not do: it has no location if it comes from an AOT cache that was made in another folder.
+   */
   public static Path ownLibrary() {
-    URL code = Sqlite.class.getProtectionDomain().getCodeSource().getLocation();
-    return Path.of(URI.create(code.toString())).resolveSibling("libsqlite3.so");
+    String self = String.valueOf(Sqlite.class.getResource("Sqlite.class"));
+    String code = self.replaceAll("^jar:|!?/dev/flotilla/sqlite/Sqlite\\.class$", "");
+    return Path.of(URI.create(code)).resolveSibling("libsqlite3.so");
   }
 
   public String version() {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param endpoint absent for Amazon's own
  * @param pathStyle whether a request names the bucket in its path, and not in its host. If absent,
  *     it does wherever there is an endpoint.
+ * @param sdkCredentials in place of keys, the SDK looks for them, as in a pod's or a machine's role
  */
 public record S3Bucket(
     @JsonProperty(value = "bucket", required = true) String name,
@@ -22,15 +23,21 @@ public record S3Bucket(
     String region,
     @Nullable URI endpoint,
     @Nullable Boolean pathStyle,
-    @JsonProperty(required = true) String accessKeyId,
-    @JsonProperty(required = true) String secretAccessKey) {
+    @Nullable String accessKeyId,
+    @Nullable String secretAccessKey,
+    @Nullable Boolean sdkCredentials) {
 
   public S3Bucket {
     prefix = CharMatcher.is('/').trimFrom(requireNonNullElse(prefix, ""));
     region = requireNonNullElse(region, "us-east-1");
     checkArgument(
-        Stream.of(name, region, accessKeyId, secretAccessKey).noneMatch(String::isBlank),
+        Stream.of(name, region, accessKeyId, secretAccessKey)
+            .noneMatch(it -> it != null && it.isBlank()),
         "the bucket, its region and its keys must not be empty");
+    boolean needsKeys = !requireNonNullElse(sdkCredentials, false);
+    checkArgument(
+        needsKeys == (accessKeyId != null) && needsKeys == (secretAccessKey != null),
+        "give either access_key_id and secret_access_key, or \"sdk_credentials\": true");
     checkArgument(
         endpoint == null
             || (endpoint.getHost() != null

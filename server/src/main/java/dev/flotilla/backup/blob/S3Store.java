@@ -28,6 +28,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
@@ -50,8 +51,9 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
- * Backups in a bucket of S3, or of a store that speaks its API. The client is told its keys, its
- * region and its mode, so it asks nobody for them, a machine's metadata service included.
+ * Backups in a bucket of S3, or of a store that speaks its API. The client is told its region, its
+ * mode and, unless the operator says otherwise, its keys. So it asks nobody for them, a machine's
+ * metadata service included.
  */
 public final class S3Store implements BlobStore {
   /** A request that hangs is given up, and made again. */
@@ -93,8 +95,11 @@ public final class S3Store implements BlobStore {
             .defaultsMode(DefaultsMode.STANDARD)
             .region(Region.of(settings.region()))
             .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(settings.accessKeyId(), settings.secretAccessKey())))
+                settings.accessKeyId() == null
+                    ? DefaultCredentialsProvider.builder().build()
+                    : StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(
+                            settings.accessKeyId(), settings.secretAccessKey())))
             .endpointOverride(settings.endpoint())
             .forcePathStyle(requireNonNullElse(settings.pathStyle(), endpoint != null))
             // Each object has a checksum of its own, and many stores refuse the SDK's.

@@ -14,7 +14,8 @@ final class Faults {
 
   /** Neither Java nor RocksDB has a reliable code for it. */
   static boolean isOutOfSpace(Exception e) {
-    return String.valueOf(e.getMessage()).contains("No space left on device");
+    String message = String.valueOf(e.getMessage());
+    return message.contains("No space left on device") || message.contains("Disk quota exceeded");
   }
 
   void haltWith(Consumer<? super StoreFailure> halt) {

@@ -53,7 +53,7 @@ class StoresTest {
   }
 
   private static String placeAt(String endpoint) {
-    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), null, "id", "secret");
+    var bucket = new S3Bucket("b", "", "r", URI.create(endpoint), null, "id", "secret", null);
     return new BackupSettings(null, bucket, 60L, Map.of()).place();
   }
 
@@ -225,7 +225,7 @@ class StoresTest {
     server.createContext("/", handler);
     URI endpoint = URI.create("http://localhost:" + server.getAddress().getPort());
     return new S3Store(
-        new S3Bucket("backups", "", "here", endpoint, null, "id", "secret"),
+        new S3Bucket("backups", "", "here", endpoint, null, "id", "secret", null),
         _ -> Duration.ofSeconds(4));
   }
 

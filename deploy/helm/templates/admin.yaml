@@ -1,0 +1,34 @@
+# An idle pod for `kubectl exec`, with the command line and the admin token.
+apiVersion: apps/v1
+kind: Deployment
+metadata:
+  name: {{ .Release.Name }}-admin
+  labels: {{- include "flotilla.labels" . | nindent 4 }}
+spec:
+  selector:
+    matchLabels: {{- include "flotilla.labels" . | nindent 6 }}
+      app.kubernetes.io/component: admin
+  template:
+    metadata:
+      labels: {{- include "flotilla.labels" . | nindent 8 }}
+        app.kubernetes.io/component: admin
+    spec:
+      {{- include "flotilla.pod" . | nindent 6 }}
+      automountServiceAccountToken: false
+      terminationGracePeriodSeconds: 1
+      nodeSelector: {{ toJson .Values.nodeSelector }}
+      containers:
+        - name: admin
+          {{- include "flotilla.container" . | nindent 10 }}
+          command: [bash, -c, "mkdir -p /tmp/fleet && ln -sf /etc/flotilla/* /tmp/fleet && exec sleep infinity"]
+          env: {{- include "flotilla.operatorEnv" . | nindent 12 }}
+          volumeMounts:
+            - {name: fleet, mountPath: /etc/flotilla, readOnly: true}
+            - {name: tmp, mountPath: /tmp}
+      volumes:
+        - name: fleet
+          secret:
+            secretName: {{ .Release.Name }}-fleet
+            defaultMode: 288 # 0440
+            items: [{key: cluster.json, path: cluster.json}, {key: ca.crt, path: ca.crt}]
+        - {name: tmp, emptyDir: {}}
