@@ -25,6 +25,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <netty.version>4.2.21.Final</netty.version>
     <protobuf.version>4.36.2</protobuf.version>
+    <zstd.version>1.5.7-9</zstd.version>
     <!-- The checkout, as a module sees it. -->
     <root>${project.basedir}/..</root>
     <!-- Where each module's classes go. -->

@@ -107,7 +107,7 @@
           <dependency>
             <groupId>com.github.luben</groupId>
             <artifactId>zstd-jni</artifactId>
-            <version>1.5.7-9</version>
+            <version>${zstd.version}</version>
           </dependency>
         </dependencies>
       </plugin>

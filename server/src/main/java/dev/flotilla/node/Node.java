@@ -13,6 +13,7 @@ import dev.flotilla.backup.blob.RealThreads;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.backup.restore.ShardLoads;
 import dev.flotilla.backup.restore.StoredEnds;
+import dev.flotilla.backup.upload.UploadSizes;
 import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
@@ -279,7 +280,9 @@ public final class Node {
         .ifPresent(it ->
             new ShardLoads(context, it, backup, fleet.restoredFrom(), threads, tempDir).start());
     if (backup != null) {
-      Uploaders uploaders = new Uploaders(context, backup.writtenAt(context.level()::get), threads);
+      Uploaders uploaders =
+          new Uploaders(
+              context, backup.writtenAt(context.level()::get), threads, UploadSizes.DEFAULT);
       roles.host().ifPresent(uploaders::addShards);
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();

@@ -42,9 +42,13 @@ record PageKeys(int shard) {
     return key[Integer.BYTES] == 'p';
   }
 
+  static long familyOfRecord(byte[] key) {
+    return ByteBuffer.wrap(key).getLong(PREFIX_BYTES - Long.BYTES);
+  }
+
   static long layerOfRecord(byte[] key) {
     long layer = ~ByteBuffer.wrap(key).getLong(PREFIX_BYTES + Integer.BYTES);
-    return layer == 0 ? ByteBuffer.wrap(key).getLong(PREFIX_BYTES - Long.BYTES) : layer;
+    return layer == 0 ? familyOfRecord(key) : layer;
   }
 
   static long versionOfRecord(byte[] key) {

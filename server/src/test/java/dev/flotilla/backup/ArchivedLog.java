@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
+import dev.flotilla.backup.archive.SnapshotParts;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Entry;
@@ -29,7 +30,7 @@ public final class ArchivedLog {
 
   public void snapshot(long timeMillis, Part part, Manifest.Builder manifest) {
     end = new Point(Point.position(term, index), timeMillis);
-    archive.put(end, 0, part);
+    new SnapshotParts(archive).put(end, 0, part);
     archive.put(end, manifest.setParts(1).setTermId(termId).build());
   }
 

@@ -1,48 +1,39 @@
 package dev.flotilla.backup.archive;
 
-import static com.google.protobuf.UnsafeByteOperations.unsafeWrap;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import com.google.common.primitives.UnsignedBytes;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedOutputStream;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.Release;
-import dev.flotilla.storage.Records;
 import dev.flotilla.wire.backup.Entries;
+import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import java.util.zip.CRC32C;
 
 /**
  * The backup of one log, a shard's or the catalog's. No object ever changes, and each is named by
  * the {@link Point} that it reaches, so a leader that has been deposed can do no harm.
  *
  * <pre>
- * log/POINT-PREVIOUS   Entries
- * parts/POINT-NUMBER   Part
+ * log/POINT-PREVIOUS   Entries; from level 6 the name goes on with -BYTES-STORED: see Segment
+ * parts/POINT-NUMBER   Part: see SnapshotParts
+ * drafts/POINT-BASE    nothing: that snapshot may name the parts of an earlier one
  * snapshots/POINT      Manifest
  * marks/POINT          nothing: the log was idle until the point's time
+ * pointers/POINT-HOST  nothing: the log goes on in that host's bundles: see BundledLog
  * forks/POINT          a term's id: a fleet was at this point, and lacked what the archive has
- *
- * an object: | level: 1 | the message | CRC-32C of its path and of the bytes before: 4 |
  * </pre>
  *
  * @param title names the log for people
@@ -52,22 +43,24 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   /** An entry of the log. */
   public record Logged(long index, ByteString bytes) {}
 
-  private static final String LOG = "/log";
-  private static final String PARTS = "/parts";
-  private static final String SNAPSHOTS = "/snapshots";
-  private static final String MARKS = "/marks";
+  /** From this level on, objects are compressed, overlap, share parts and go in bundles. */
+  public static final int SHARING_LEVEL = 6;
+
+  static final String LOG = "/log";
+  static final String SNAPSHOTS = "/snapshots";
+  static final String MARKS = "/marks";
   private static final String FORKS = "/forks";
 
   /** The objects that a reader fetches at once. */
   private static final int READ_AHEAD = 4;
 
+  public boolean isShared() {
+    return level.getAsInt() >= SHARING_LEVEL;
+  }
+
   public void put(Segment segment, long termId, List<ByteString> entries) {
     write(
         LOG, segment.name(), Entries.newBuilder().addAllEntries(entries).setTermId(termId).build());
-  }
-
-  public void put(Point snapshot, int number, Part part) {
-    write(PARTS, partName(snapshot, number), part);
   }
 
   public void put(Point snapshot, Manifest manifest) {
@@ -111,11 +104,7 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
 
   /** Whether every part of a snapshot is there. It reads none. */
   public boolean isWhole(Point snapshot) {
-    return store
-            .list(root + PARTS, snapshot.name())
-            .filter(part -> part.name().startsWith(snapshot.name()))
-            .count()
-        == manifest(snapshot).getParts();
+    return new SnapshotParts(this).areAllThere(snapshot);
   }
 
   /** Oldest first. */
@@ -123,13 +112,13 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
     return points(SNAPSHOTS);
   }
 
-  private List<Point> points(String folder) {
+  List<Point> points(String folder) {
     return store.list(root + folder, "").map(it -> Point.parse(it.name())).toList();
   }
 
   /** Whether an upload to it has ever been started, within the retention. */
   public boolean isBegun() {
-    return Stream.of(PARTS, SNAPSHOTS, MARKS, LOG)
+    return Stream.of(SNAPSHOTS, SnapshotParts.PARTS, MARKS, LOG)
         .anyMatch(folder -> store.list(root + folder, "").findAny().isPresent());
   }
 
@@ -183,29 +172,39 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
         .map(this::chainFrom);
   }
 
-  /** Marks come first, since each is written after the segments that lead to it. */
   public Chain.Listing listFrom(Point snapshot) {
-    List<Point> marks = points(MARKS);
-    List<Point> snapshots = snapshots();
-    if (!snapshots.contains(snapshot)) {
-      throw Code.NOT_FOUND.because("the backup of " + title + " has just lost a snapshot");
-    }
-    return new Chain.Listing(this, marks, snapshots, segmentsFrom(snapshot));
+    return list(snapshots -> {
+      if (!snapshots.contains(snapshot)) {
+        throw Code.NOT_FOUND.because("the backup of " + title + " has just lost a snapshot");
+      }
+      return snapshot;
+    });
   }
 
   /** The same from the newest snapshot, or from the start if there is none. */
   public Chain.Listing listFromNewest() {
-    List<Point> marks = points(MARKS);
+    return list(snapshots -> snapshots.isEmpty() ? Point.START : snapshots.getLast());
+  }
+
+  /**
+   * Bundles and marks come first, since each is written after the segments that lead to it. A
+   * segment that ends at the snapshot's own entry adds nothing but its later time.
+   */
+  private Chain.Listing list(Function<List<Point>, Point> start) {
+    BundledLog.Found bundled = new BundledLog(this).find();
+    List<Point> marks = Stream.concat(points(MARKS).stream(), bundled.marks()).toList();
     List<Point> snapshots = snapshots();
-    Point newest = snapshots.isEmpty() ? Point.START : snapshots.getLast();
-    return new Chain.Listing(this, marks, snapshots, segmentsFrom(newest));
+    String from = start.apply(snapshots).name();
+    List<Segment> log =
+        Stream.concat(
+                store.list(root + LOG, from).map(Segment::of),
+                bundled.segments().filter(it -> it.end().name().compareTo(from) >= 0))
+            .sorted(Comparator.comparing(Segment::end, Point.BY_NAME))
+            .toList();
+    return new Chain.Listing(this, marks, snapshots, log, bundled);
   }
 
-  /** One that ends at the snapshot's own entry adds nothing but its later time. */
-  private List<Segment> segmentsFrom(Point snapshot) {
-    return store.list(root + LOG, snapshot.name()).map(Segment::of).toList();
-  }
-
+  /** Those that have objects of their own, as all of the catalog's do. */
   public Stream<Segment> segmentsAfter(Point point) {
     return store
         .list(root + LOG, Point.nameOf(point.position()))
@@ -218,11 +217,12 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   }
 
   public Stream<Part> parts(Point snapshot) {
-    return IntStream.range(0, manifest(snapshot).getParts())
-        .boxed()
-        .gather(
-            Gatherers.mapConcurrent(
-                READ_AHEAD, number -> read(PARTS, partName(snapshot, number), Part.parser())));
+    return parts(snapshot, _ -> true);
+  }
+
+  /** At least the parts whose ranges of keys are wanted. */
+  public Stream<Part> parts(Point snapshot, Predicate<IndexedPart> isWanted) {
+    return new SnapshotParts(this).read(snapshot, isWanted);
   }
 
   /** Each entry that follows the chain's snapshot, once and in order. */
@@ -248,123 +248,27 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   }
 
   public List<ByteString> entries(Segment segment) {
-    return read(LOG, segment.name(), Entries.parser()).getEntriesList();
+    return read(segment).getEntriesList();
   }
 
   public long termId(Segment segment) {
-    return read(LOG, segment.name(), Entries.parser()).getTermId();
+    return read(segment).getTermId();
   }
 
-  /**
-   * Deletes what no restore to a moment within the retention needs, which is everything before the
-   * last whole snapshot of that age. The store's clock must agree on the age, so one clock that
-   * jumps deletes nothing.
-   */
-  public void expire(long nowMillis, Duration retention) {
-    List<BlobStore.Listed> snapshots = store.list(root + SNAPSHOTS, "").toList();
-    if (snapshots.isEmpty()) {
-      return;
-    }
-    long storeMillis = lastWrittenMillis();
-    snapshots.stream()
-        .takeWhile(it -> storeMillis - it.writtenMillis() >= retention.toMillis())
-        .map(it -> Point.parse(it.name()))
-        .takeWhile(point -> nowMillis - point.timeMillis() >= retention.toMillis())
-        .toList()
-        .reversed()
-        .stream()
-        .filter(this::isWhole)
-        .findFirst()
-        .ifPresent(this::deleteBefore);
+  private Entries read(Segment segment) {
+    Entries bundled = segment.bundled();
+    return bundled != null ? bundled : read(LOG, segment.name(), Entries.parser());
   }
 
-  /** Whether anything comes before a snapshot, as it does after older manifests were deleted. */
-  public boolean hasObjectsBefore(Point snapshot) {
-    return Stream.of(PARTS, LOG)
-        .flatMap(folder -> store.list(root + folder, "").limit(1))
-        .anyMatch(first -> first.name().compareTo(snapshot.name()) < 0);
-  }
-
-  /**
-   * Manifests go first, so that no snapshot that is listed lacks a part. The last mark stays, to
-   * show that the archive has them.
-   */
-  private void deleteBefore(Point kept) {
-    points(MARKS).reversed().stream()
-        .skip(1)
-        .filter(mark -> kept.isAfter(mark.position()))
-        .forEach(this::unmark);
-    for (String folder : List.of(SNAPSHOTS, PARTS, LOG)) {
-      Stream<String> names = store.list(root + folder, "").map(BlobStore.Listed::name);
-      store.delete(
-          root + folder, names.takeWhile(name -> name.compareTo(kept.name()) < 0).toList());
-    }
-  }
-
-  /** When its newest object was written, by the store's clock. */
-  long lastWrittenMillis() {
-    String newest = snapshots().stream().reduce((_, later) -> later).orElse(Point.START).name();
-    return Stream.of(
-            store.list(root + SNAPSHOTS, ""),
-            store.list(root + LOG, newest),
-            store.list(root + MARKS, ""))
-        .flatMap(objects -> objects)
-        .mapToLong(BlobStore.Listed::writtenMillis)
-        .max()
-        .orElse(0);
-  }
-
-  /**
-   * Deletes all, if the archive ends before {@code successor}. Two places may be one store, and the
-   * archive is then the successor's own. Manifests go last, so that a second look finds what is
-   * left.
-   */
-  void eraseIfBefore(Point successor) {
-    if (isBegun() && listFromNewest().points().allMatch(it -> successor.isAfter(it.position()))) {
-      for (String folder : List.of(PARTS, LOG, MARKS, SNAPSHOTS)) {
-        store.delete(
-            root + folder, store.list(root + folder, "").map(BlobStore.Listed::name).toList());
-      }
-    }
-  }
-
-  private static String partName(Point snapshot, int number) {
-    return String.format(Locale.ROOT, "%s-%08x", snapshot.name(), number);
+  ObjectCodec codec() {
+    return new ObjectCodec(store, level);
   }
 
   private void write(String folder, String name, MessageLite message) {
-    byte[] object = new byte[1 + message.getSerializedSize() + Integer.BYTES];
-    int end = object.length - Integer.BYTES;
-    object[0] = UnsignedBytes.checkedCast(level.getAsInt());
-    try {
-      message.writeTo(CodedOutputStream.newInstance(object, 1, end - 1));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    ByteBuffer.wrap(object).putInt(end, checksum(root + folder + "/" + name, object, end));
-    store.put(root + folder, name, object);
+    codec().write(root + folder, name, message);
   }
 
   private <T> T read(String folder, String name, Parser<T> parser) {
-    String path = root + folder + "/" + name;
-    byte[] object = store.get(root + folder, name);
-    int end = object.length - Integer.BYTES;
-    if (end < 1 || ByteBuffer.wrap(object).getInt(end) != checksum(path, object, end)) {
-      throw Code.CONFLICT.because("the backup's object " + path + " fails its checksum");
-    }
-    int writtenAt = Byte.toUnsignedInt(object[0]);
-    if (writtenAt > Release.THIS.newestLevel()) {
-      throw Code.CONFLICT.because(
-          "the backup's object %s is from a later release, at level %s, and this is %s"
-              .formatted(path, writtenAt, Release.THIS));
-    }
-    return Records.parse(parser, unsafeWrap(object, 1, end - 1));
-  }
-
-  private static int checksum(String path, byte[] object, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(path.getBytes(UTF_8));
-    checksum.update(object, 0, length);
-    return (int) checksum.getValue();
+    return codec().read(root + folder, name, parser);
   }
 }

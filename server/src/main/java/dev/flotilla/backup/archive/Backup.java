@@ -27,6 +27,8 @@ public record Backup(
     String fleet,
     Duration retention,
     IntSupplier level) {
+  static final String CATALOG = "catalog";
+
   public Backup(BlobStore store, Map<String, BlobStore> regions, String fleet, Duration retention) {
     this(store, regions, fleet, retention, () -> Release.FIRST_LEVEL);
   }
@@ -57,7 +59,7 @@ public record Backup(
   }
 
   public Archive catalog() {
-    return new Archive(store, fleet + "/catalog", "the catalog", level);
+    return new Archive(store, fleet + "/" + CATALOG, "the catalog", level);
   }
 
   /** Whether the store answers, and has something of this fleet. */
@@ -96,6 +98,11 @@ public record Backup(
   /** The markers in the place that a region uploads to. */
   public ReplacedShards replacedIn(String region) {
     return new ReplacedShards(regions.getOrDefault(region, store), fleet);
+  }
+
+  /** The bundles in the place that a region uploads to. */
+  public Bundles bundlesIn(String region) {
+    return new Bundles(regions.getOrDefault(region, store), fleet, level);
   }
 
   public ShardPlaces placesOf(int shard) {

@@ -31,9 +31,13 @@ public record Chain(
   /** The promise: how far a backup may be behind. */
   public static final Duration MAX_LAG = Duration.ofSeconds(10);
 
-  /** What an archive lists, each in the order of the names. */
+  /** What an archive lists. Its marks and its log include what is {@code bundled}. */
   public record Listing(
-      Archive archive, List<Point> marks, List<Point> snapshots, List<Segment> log) {
+      Archive archive,
+      List<Point> marks,
+      List<Point> snapshots,
+      List<Segment> log,
+      BundledLog.Found bundled) {
     public Stream<Point> points() {
       return Stream.of(marks.stream(), snapshots.stream(), log.stream().map(Segment::end))
           .flatMap(points -> points);
@@ -63,7 +67,12 @@ public record Chain(
               .mapToLong(Point::timeMillis)
               .max()
               .orElseThrow(),
-          points()
+          Stream.of(
+                  marks.stream(),
+                  snapshots.stream(),
+                  log.stream().filter(it -> !it.mayHaveOvertaken(end)).map(Segment::end),
+                  bundled.beyond().stream())
+              .flatMap(points -> points)
               .filter(it -> it.isAfter(end))
               .min(Comparator.comparing(Point::name))
               .orElse(null),
@@ -142,7 +151,7 @@ public record Chain(
     if (beyond != null) {
       throw Code.CONFLICT.because(
           ("the backup of %s has a gap after %s, and no snapshot leads on to the rest, which is"
-                  + " the objects in %s whose names sort from %s on")
+                  + " the objects in %s whose names sort from %s on, and its pointers")
               .formatted(
                   archive.title(),
                   completeAsOf(),

@@ -20,6 +20,10 @@ public record Point(Position position, long timeMillis) {
   static final Comparator<Position> ORDER =
       Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
 
+  /** The order of their names. */
+  static final Comparator<Point> BY_NAME =
+      Comparator.comparing((Point it) -> it.position, ORDER).thenComparingLong(Point::timeMillis);
+
   /** Before every entry. */
   static final Point START = new Point(Position.getDefaultInstance(), 0);
 
@@ -67,7 +71,7 @@ public record Point(Position position, long timeMillis) {
     return Instant.ofEpochMilli(timeMillis);
   }
 
-  private static long numberIn(String name, int field) {
+  static long numberIn(String name, int field) {
     String digits = Iterables.get(Splitter.on('-').split(name), field, "");
     if (!NUMBER.matcher(digits).matches()) {
       throw Code.CONFLICT.because("the backup holds an object that is not Flotilla's: " + name);

@@ -104,7 +104,9 @@ public record ShardPlaces(Backup backup, int shard) {
         notes.stream()
             .takeWhile(note -> nowMillis - note.point().timeMillis() >= retention)
             .takeWhile(note ->
-                backup.catalog().lastWrittenMillis() - note.object().writtenMillis() >= retention)
+                new ArchiveExpiry(backup.catalog()).lastWrittenMillis()
+                        - note.object().writtenMillis()
+                    >= retention)
             .toList();
     if (old.isEmpty()) {
       return;
@@ -113,7 +115,12 @@ public record ShardPlaces(Backup backup, int shard) {
     List<String> needed = notes.stream().skip(over.size()).map(Note::region).toList();
     Stream.concat(Stream.of(MAIN), over.stream().map(Note::region))
         .filter(place -> isNamed(place) && !needed.contains(place))
-        .forEach(place -> archiveIn(place).eraseIfBefore(old.getLast().point()));
+        .map(this::archiveIn)
+        .forEach(archive -> {
+          new ArchiveExpiry(archive).eraseIfBefore(old.getLast().point());
+          // No host may be left that uploads there.
+          new BundledLog(archive).bundles().sweep(nowMillis - retention);
+        });
     backup.store().delete(folder(), over.stream().map(note -> note.object().name()).toList());
   }
 

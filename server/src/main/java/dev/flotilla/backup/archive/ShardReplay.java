@@ -3,14 +3,17 @@ package dev.flotilla.backup.archive;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.CommitEntry;
+import dev.flotilla.pages.Volumes;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.rocks.ScratchStore;
+import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;
+import java.util.function.Predicate;
 
 /** A data shard's state that takes logged commands away from any node, as a follower would. */
 public final class ShardReplay implements ShardState.Listener {
@@ -29,9 +32,25 @@ public final class ShardReplay implements ShardState.Listener {
 
   /** Loads the chain's snapshot into an empty store. */
   public static ShardReplay fromSnapshotOf(Chain chain, ScratchStore store, int shard) {
+    return load(chain, store, shard, _ -> true);
+  }
+
+  /** The same, for reading the pages of only one family. Applying an entry reads no page. */
+  public static ShardReplay forFamily(Chain chain, ScratchStore store, int shard, long family) {
+    return load(
+        chain,
+        store,
+        shard,
+        part ->
+            !Volumes.areOthersPages(
+                part.getFirstKey().toByteArray(), part.getLastKey().toByteArray(), family));
+  }
+
+  private static ShardReplay load(
+      Chain chain, ScratchStore store, int shard, Predicate<IndexedPart> isWanted) {
     chain
         .archive()
-        .parts(chain.snapshot())
+        .parts(chain.snapshot(), isWanted)
         .forEachOrdered(
             part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
     return new ShardReplay(store, shard);

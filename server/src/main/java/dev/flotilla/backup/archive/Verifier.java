@@ -2,6 +2,7 @@ package dev.flotilla.backup.archive;
 
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.backup.IndexedPart;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -39,6 +40,8 @@ public final class Verifier {
       long bytes,
       List<String> gaps,
       List<String> faults) {}
+
+  private record Named(IndexedPart part) {}
 
   private final Archive archive;
 
@@ -125,6 +128,13 @@ public final class Verifier {
     listing
         .snapshots()
         .forEach(snapshot -> checkOnce(place, snapshot, () -> read(place, snapshot)));
+    listing
+        .bundled()
+        .damage()
+        .forEach(damage ->
+            check(() -> {
+              throw damage;
+            }));
     listing.log().forEach(segment -> checkOnce(place, segment, () -> read(place, segment)));
     return listing;
   }
@@ -165,8 +175,21 @@ public final class Verifier {
   }
 
   private void read(Archive place, Point snapshot) {
-    objects += 1 + place.parts(snapshot).mapToLong(_ -> 1).sum();
-    bytes += place.manifest(snapshot).getBytes();
+    // Snapshots share parts, and each is read once.
+    Set<List<Record>> read = new HashSet<>();
+    place
+        .parts(
+            snapshot,
+            part -> {
+              List<Record> named = List.of(place, new Named(part));
+              return !sound.contains(named) && read.add(named);
+            })
+        .forEachOrdered(part -> {
+          objects++;
+          bytes += part.getSerializedSize();
+        });
+    sound.addAll(read);
+    objects++;
   }
 
   private void read(Archive place, Segment segment) {

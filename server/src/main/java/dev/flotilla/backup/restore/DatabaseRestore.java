@@ -13,6 +13,7 @@ import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.History;
+import dev.flotilla.pages.PageReader;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -31,8 +32,8 @@ import java.util.stream.Stream;
 
 /**
  * Makes a SQLite file of one database as it was at a time, with no help from the fleet. It replays
- * the database's shard into a scratch store, and stops short of its first later commit, or of its
- * delete.
+ * the database's shard, but for other families' pages, into a scratch store, and stops short of its
+ * first later commit, or of its delete.
  */
 public final class DatabaseRestore {
   /**
@@ -63,6 +64,9 @@ public final class DatabaseRestore {
   /** Of the last entry that the replay has read. */
   private long readIndex;
 
+  /** The only one whose pages are loaded. Only a replay shows that a branch is of another. */
+  private long family;
+
   private DatabaseRestore(
       Backup backup,
       CatalogHistory.Stay stay,
@@ -76,6 +80,7 @@ public final class DatabaseRestore {
     this.atMillis = atMillis;
     this.dueMillis = dueMillis;
     this.file = file;
+    this.family = stay.route().getSequence();
   }
 
   /** {@code due} gives the time that a shard's backup must reach. */
@@ -137,7 +142,11 @@ public final class DatabaseRestore {
    * shard had lost the database by {@code lostInEra}.
    */
   private Optional<Restored> write(PlacedSnapshot snapshot, long lostInEra) throws IOException {
+    long guessed = family;
     Optional<Restored> restored = writeFrom(snapshot, lostInEra);
+    if (restored.isEmpty() && family != guessed) {
+      return write(snapshot, lostInEra);
+    }
     if (!hasCopyMissedEnd) {
       return restored;
     }
@@ -164,14 +173,16 @@ public final class DatabaseRestore {
       }
       Optional<Revision> revision = history.flatMap(it -> it.at(atMillis));
       if (revision.isPresent()) {
+        PageReader pages = shard.state.volumes.reader(layer, record.orElseThrow().getVolume());
+        if (pages.family() != family) {
+          family = pages.family();
+          return Optional.empty();
+        }
         if (atMillis != Long.MAX_VALUE && shard.state.summary().getFormat() >= ClockDoubts.LEVEL) {
           new DoubtSearch(shard.state, record.orElseThrow(), atMillis)
               .check(snapshot.chain(), readIndex);
         }
-        RevisionFile.write(
-            shard.state.volumes.reader(layer, record.orElseThrow().getVolume()),
-            revision.get(),
-            file);
+        RevisionFile.write(pages, revision.get(), file);
         return Optional.of(
             new Restored(
                 stay.route().getId(),
@@ -218,7 +229,7 @@ public final class DatabaseRestore {
   private ShardReplay replay(PlacedSnapshot snapshot, long lostInEra, ScratchStore store) {
     Chain chain = snapshot.chain().until(atMillis);
     readIndex = chain.snapshot().index();
-    ShardReplay shard = ShardReplay.fromSnapshotOf(chain, store, stay.route().getShard());
+    ShardReplay shard = ShardReplay.forFamily(chain, store, stay.route().getShard(), family);
     if (!chain.archive().entries(chain).allMatch(entry -> tryApply(shard, entry))) {
       return shard;
     }

@@ -45,7 +45,11 @@ final class ShardEnd {
       return true;
     }
     if (snapshotCursor >= move && !hasReadSnapshot) {
-      chain.archive().parts(chain.snapshot()).forEachOrdered(this::note);
+      ByteString records = ByteString.copyFrom(StoredRecords.prefix(shard));
+      chain
+          .archive()
+          .parts(chain.snapshot(), part -> part.getFirstKey().startsWith(records))
+          .forEachOrdered(this::note);
       hasReadSnapshot = true;
     }
     return handedOver.contains(move);

@@ -33,6 +33,11 @@ interface BackedUpLog extends TermHistory {
     /** The manifest, but for the number and size of the parts. */
     Manifest manifest();
 
+    /** Whether its parts have keys, in order. */
+    default boolean hasKeys() {
+      return false;
+    }
+
     /** Empty after the last part. */
     CompletableFuture<Optional<Part>> next(int maxBytes);
 

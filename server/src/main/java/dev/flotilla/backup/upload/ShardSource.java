@@ -120,6 +120,11 @@ record ShardSource(
       private boolean hasMore = true;
 
       @Override
+      public boolean hasKeys() {
+        return true;
+      }
+
+      @Override
       public Manifest manifest() {
         return Manifest.newBuilder().setFeedCursor(cursor).build();
       }

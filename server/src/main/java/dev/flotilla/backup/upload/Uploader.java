@@ -17,7 +17,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
-import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +27,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,11 +47,6 @@ final class Uploader {
   /** The time between two segments, which leaves the store over half of the promised lag. */
   private static final Duration GATHER = Duration.ofSeconds(4);
 
-  /** This much leaves sooner, since all replicas keep it in memory until it is uploaded. */
-  private static final int ENOUGH_BYTES = 512 << 10;
-
-  private static final int PART_BYTES = 4 << 20;
-
   /** A new snapshot is due once the log since the last is as large as that was, and this large. */
   private static final long MIN_LOG_BYTES = 64 << 20;
 
@@ -63,7 +56,13 @@ final class Uploader {
   /** And this many times in a retention period, so that data outstays it by that share at most. */
   private static final int SNAPSHOTS_PER_RETENTION = 4;
 
-  private static final int EXPIRIES_PER_RETENTION = 60;
+  /**
+   * Or once a bulk load has ended that wrote this share of the last one. A snapshot uploads that
+   * data only once, and the restore of one database then need not read it.
+   */
+  private static final int BULK_SHARE = 32;
+
+  private static final Duration AFTER_BULK = Duration.ofSeconds(10);
 
   /** How long the deletes that then follow may take to start. */
   private static final Duration EXPIRY_SLACK = GATHER.multipliedBy(2);
@@ -71,8 +70,13 @@ final class Uploader {
   /** How often it lists the archive again, which notices a loss. A long list is made less often. */
   private static final Duration REVIEW = Duration.ofSeconds(20);
 
+  /** In a bucket, a node reviews only one of its logs in this time, or all in this share. */
+  private static final Duration BILLED_REVIEW = Duration.ofMinutes(4);
+
+  private static final int BILLED_REVIEWS_PER_RETENTION = 8;
+
   private static final Duration NOTE_RETRY = Duration.ofSeconds(2);
-  private static final Duration REVIEW_FOR_EACH_SEGMENT = Duration.ofMillis(20);
+  private static final Duration REVIEW_FOR_EACH_OBJECT = Duration.ofMillis(20);
 
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
   private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
@@ -90,13 +94,21 @@ final class Uploader {
   private final LoopCalls onLoop;
   private final SourceCalls calls;
   private final FastLane fastLane;
-  private final Executor snapshotThreads;
-  private final Executor expiryThread;
+  private final UploadServices services;
+  private final UploadSizes sizes;
+  private final ExpiryTimes expiry;
+
+  /** Null for the catalog, and in a folder. */
+  private final @Nullable BundledTail bundled;
+
   private final Threads threads;
   private final long startedNanos;
 
   /** The last entry in the store, or null if the store must be asked. */
   private @Nullable Position uploaded;
+
+  /** The last entry whose upload has begun. */
+  private Position sentThrough = Position.getDefaultInstance();
 
   /** The entries after that, and the position of the last. */
   private final List<ByteString> gathered = new ArrayList<>();
@@ -109,16 +121,20 @@ final class Uploader {
   private boolean hasHadBase;
   private long logBytes;
   private int logSegments;
+
+  /** Of those bytes, the ones in large segments, and when the last of these was stored. */
+  private long bulkBytes;
+
+  private long bulkNanos;
+
+  /** When a segment last left for its size. */
+  private long busyNanos;
+
   private @Nullable CompletableFuture<Void> snapshot;
   private long reviewedNanos;
   private Duration reviewPeriod = REVIEW;
-  private long expiryMillis = Long.MAX_VALUE;
-  private CompletableFuture<Void> expiry = completedFuture(null);
 
-  /** A snapshot that nothing in the archive comes before. */
-  private @Nullable Point oldestObject;
-
-  /** The segment that ends at {@link #uploaded}, if there is one. */
+  /** The last segment that has an object of its own, if there is one. */
   private @Nullable Segment tail;
 
   /** This uploader's last mark, which the next one makes needless unless a gap comes between. */
@@ -145,28 +161,26 @@ final class Uploader {
   private final AtomicLong steps = new AtomicLong();
   private volatile long lastFailedStep;
 
-  Uploader(
-      BackedUpLog source,
-      Backup backup,
-      LoopCalls onLoop,
-      Executor snapshotThreads,
-      Executor expiryThread) {
+  Uploader(BackedUpLog source, UploadServices services, @Nullable Bundler bundler) {
+    this.services = services;
+    this.sizes = services.sizes();
+    this.onLoop = services.onLoop();
     this.threads = onLoop.threads();
-
     this.source = source;
-    this.backup = backup;
+    this.backup = services.backup();
     this.archive = source.archiveIn(backup);
     this.catalog = backup.catalog();
     this.feedCheck = new FeedCheck(catalog);
     this.retention = backup.retention();
     this.loop = onLoop.loop();
-    this.onLoop = onLoop;
     this.calls = new SourceCalls(source, onLoop);
     this.fastLane = new FastLane(archive, calls, this::checkCatalogIsOwn);
-    this.snapshotThreads = snapshotThreads;
-    this.expiryThread = expiryThread;
+    this.expiry = new ExpiryTimes(archive, source, services);
+    this.bundled = bundler == null ? null : new BundledTail(archive, bundler, calls, sizes);
     this.startedNanos = loop.nanoTime();
     this.uploadedNanos = startedNanos - GATHER.toNanos();
+    this.bulkNanos = startedNanos;
+    this.busyNanos = startedNanos - 2 * GATHER.toNanos();
   }
 
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
@@ -225,16 +239,16 @@ final class Uploader {
     long step = steps.incrementAndGet();
     try {
       awaitClock();
-      if (uploaded == null
-          || (snapshot == null && gathered.isEmpty() && isOver(reviewPeriod, reviewedNanos))) {
+      if (uploaded == null || (snapshot == null && gathered.isEmpty() && isReviewDue())) {
         review();
       }
       tendSnapshot();
-      while (!gatherAndUpload()) {
+      while (gatherAndUpload() >= sizes.segmentBytes()) {
+        expiry.startIfDue();
         tendSnapshot();
       }
       notePlaceIfDue();
-      expireIfDue();
+      expiry.startIfDue();
       problem = base == null ? "its first snapshot is still being taken" : noteProblem;
       return true;
     } catch (Failure failure) {
@@ -248,6 +262,13 @@ final class Uploader {
     }
   }
 
+  /** Call it after the last step. */
+  void close() {
+    if (bundled != null) {
+      bundled.close();
+    }
+  }
+
   private void awaitClock() {
     while (!source.isClockChecked() && !isOver(CLOCK_PATIENCE, startedNanos)) {
       threads.sleep(SourceCalls.POLL);
@@ -256,16 +277,26 @@ final class Uploader {
 
   /** Finds out where to go on from. */
   private void review() {
+    if (bundled != null) {
+      bundled.rest();
+    }
     Chain.Listing listing = archive.listFromNewest();
     List<Point> snapshots = listing.snapshots();
     Chain chain = snapshots.isEmpty() ? null : listing.from(snapshots.getLast());
     checkIsOwn(new ArchiveEnd(listing));
+    if (bundled != null) {
+      bundled.adopt(listing.bundled()).ifPresent(this::replaceMark);
+    }
     Position last = calls.get(source::last);
     boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
     completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
+    int objects = 0;
     if (chain != null && continues(chain)) {
       Point newest = chain.snapshot();
-      base = isWhole ? new Base(newest, archive.manifest(newest).getBytes()) : null;
+      Manifest manifest = archive.manifest(newest);
+      base = isWhole ? new Base(newest, manifest.getBytes()) : null;
+      objects = manifest.getParts() + chain.segments().size();
+      bulkBytes = chain.segments().stream().mapToLong(this::bulkBytesOf).sum();
       logBytes = chain.logBytes();
       logSegments = chain.segments().size();
       goOnFrom(behind(chain));
@@ -283,25 +314,16 @@ final class Uploader {
     }
     noteDueAt = last;
     isNoteTried = false;
-    expiryMillis = nextExpiryMillis(snapshots);
-    reviewPeriod =
-        REVIEW.plus(
-            REVIEW_FOR_EACH_SEGMENT.multipliedBy(chain == null ? 0 : chain.segments().size()));
+    expiry.onListed(snapshots);
+    reviewPeriod = REVIEW.plus(REVIEW_FOR_EACH_OBJECT.multipliedBy(objects));
     reviewedNanos = loop.nanoTime();
   }
 
-  /** Objects expire with the first snapshot that comes after them. */
-  private long nextExpiryMillis(List<Point> snapshots) {
-    if (!snapshots.isEmpty()
-        && !snapshots.getFirst().equals(oldestObject)
-        && !archive.hasObjectsBefore(snapshots.getFirst())) {
-      oldestObject = snapshots.getFirst();
-    }
-    return snapshots.stream()
-        .filter(it -> !it.equals(oldestObject))
-        .mapToLong(it -> it.timeMillis() + retention.toMillis())
-        .findFirst()
-        .orElse(Long.MAX_VALUE);
+  private boolean isReviewDue() {
+    return isOver(reviewPeriod, reviewedNanos)
+        && (!archive.store().isBucket()
+            || isOver(BILLED_REVIEW.multipliedBy(services.logs().getAsInt()), reviewedNanos)
+            || isOver(retention.dividedBy(BILLED_REVIEWS_PER_RETENTION), reviewedNanos));
   }
 
   /**
@@ -345,9 +367,17 @@ final class Uploader {
 
   /** The sequencer may have started, or left its note, since the last review. */
   private void checkCatalogIsOwn(List<ByteString> entries, Point end) {
+    checkCatalogHasNotForked();
+    checkFeed(entries, end);
+  }
+
+  private void checkCatalogHasNotForked() {
     if (hasCatalogForked()) {
       throw foreign();
     }
+  }
+
+  private void checkFeed(List<ByteString> entries, Point end) {
     long vouched = source.vouchedEpoch();
     if (feedCheck.contradicts(
         source.feedEntriesIn(entries).stream().filter(it -> it.getEpoch() > vouched).toList())) {
@@ -380,16 +410,25 @@ final class Uploader {
   }
 
   private void goOnFrom(Chain chain) {
-    tail = chain.segments().isEmpty() ? null : chain.segments().getLast();
+    tail =
+        chain.segments().reversed().stream()
+            .filter(it -> it.bundled() == null)
+            .findFirst()
+            .orElse(null);
     goOnFrom(chain.end().position());
   }
 
   private void goOnFrom(Position position) {
-    uploaded = position;
-    storedIndex = position.getIndex();
     gatheredThrough = position;
     gathered.clear();
     gatheredBytes = 0;
+    sentThrough = position;
+    onStored(position);
+  }
+
+  private void onStored(Position position) {
+    uploaded = position;
+    storedIndex = position.getIndex();
     if (base == null) {
       fastLane.close();
     } else {
@@ -402,47 +441,119 @@ final class Uploader {
     }
   }
 
-  /** Returns whether it has come to the source's end. */
-  private boolean gatherAndUpload() {
+  /** Takes up all that the source has now. Gives the bytes that it has read. */
+  private long gatherAndUpload() {
     long nowMillis = source.nowMillis();
     Position last = calls.get(source::last);
-
-    while (gatheredThrough.getIndex() < last.getIndex() && gatheredBytes < Segment.FULL_BYTES) {
+    OverlappingPuts puts = new OverlappingPuts(threads, services.sparePuts());
+    long bytes = 0;
+    while (gatheredThrough.getIndex() < last.getIndex()) {
+      if (gatheredBytes >= sizes.segmentBytes()) {
+        // A backlog's segments were not the log's end at any later time than the archive was.
+        send(completeAsOfMillis, puts);
+      }
       BackedUpLog.Stretch stretch = calls.readAfter(gatheredThrough);
       gathered.addAll(stretch.entries());
       gatheredThrough = stretch.last();
       gatheredBytes += stretch.bytes();
+      bytes += stretch.bytes();
     }
-    boolean isAtEnd = gatheredThrough.getIndex() >= last.getIndex();
-    boolean isDue = isOver(GATHER, uploadedNanos);
-    if (gatheredBytes >= ENOUGH_BYTES || (!gathered.isEmpty() && isDue)) {
-      uploadedNanos = loop.nanoTime();
-      // A backlog's segments were not the log's end at any later time than the archive was.
-      Point end = new Point(gatheredThrough, isAtEnd ? nowMillis : completeAsOfMillis);
-      Segment segment = new Segment(requireNonNull(uploaded), end, gatheredBytes);
-      if (isAtEnd) {
-        calls.confirmLeadership();
-      }
-      checkCatalogIsOwn(gathered, end);
-      archive.put(segment, calls.termIdAt(gatheredThrough).orElseThrow(), gathered);
-      claim(end);
-      tail = segment;
-      logBytes += gatheredBytes;
-      goOnFrom(gatheredThrough);
+    if (gatheredBytes >= sizes.enoughBytes() || !puts.isEmpty()) {
+      busyNanos = loop.nanoTime();
+      calls.confirmLeadership();
+      send(nowMillis, puts);
+    } else if (bundled != null && archive.isShared() && base != null && mark != null && isCalm()) {
+      bundleIfDue(bundled, new Point(gatheredThrough, nowMillis));
+      return bytes;
+    } else if (!gathered.isEmpty() && isOver(GATHER, uploadedNanos)) {
+      calls.confirmLeadership();
+      send(nowMillis, puts);
     }
-    if (isAtEnd
-        && gathered.isEmpty()
-        && base != null
-        && (mark == null || isOver(GATHER, claimedNanos))) {
+    puts.finish();
+    if (gathered.isEmpty() && base != null && (mark == null || isOver(GATHER, claimedNanos))) {
       markIdle(new Point(gatheredThrough, nowMillis));
     }
-    return isAtEnd;
+    return bytes;
+  }
+
+  /** Starts the upload of what has been gathered, as a segment with an object of its own. */
+  private void send(long timeMillis, OverlappingPuts puts) {
+    uploadedNanos = loop.nanoTime();
+    Point end = new Point(gatheredThrough, timeMillis);
+    List<ByteString> entries = List.copyOf(gathered);
+    // The catalog's readers take its segments for one gapless list.
+    if (!archive.isShared() || archive.equals(catalog)) {
+      puts.finish();
+    }
+    boolean isFirst = puts.isEmpty();
+    if (isFirst) {
+      checkCatalogHasNotForked();
+      if (bundled != null) {
+        bundled.settleEntries();
+      }
+    }
+    checkFeed(entries, end);
+    Segment segment =
+        archive.isShared()
+            ? new Segment(sentThrough, end, gatheredBytes, requireNonNull(uploaded))
+            : new Segment(sentThrough, end, gatheredBytes);
+    long termId = calls.termIdAt(gatheredThrough).orElseThrow();
+    sentThrough = gatheredThrough;
+    gathered.clear();
+    gatheredBytes = 0;
+    puts.start(() -> archive.put(segment, termId, entries), () -> onSent(segment, isFirst));
+  }
+
+  private void onSent(Segment segment, boolean isFirst) {
+    if (isFirst) {
+      checkLastObject();
+    }
+    claim(segment.end());
+    if (bundled != null) {
+      bundled.onSegment();
+    }
+    tail = segment;
+    logBytes += segment.bytes();
+    if (bulkBytesOf(segment) > 0) {
+      bulkBytes += segment.bytes();
+      bulkNanos = loop.nanoTime();
+    }
+    onStored(segment.end().position());
+  }
+
+  private long bulkBytesOf(Segment segment) {
+    return segment.bytes() >= sizes.segmentBytes() / 2 ? segment.bytes() : 0;
+  }
+
+  /** A log that fills segments by itself would only have to wait for its bundles. */
+  private boolean isCalm() {
+    return isOver(GATHER.multipliedBy(2), busyNanos);
+  }
+
+  /** All of a node's logs are due at the same moments, so that they share a bundle. */
+  private void bundleIfDue(BundledTail tailInBundles, Point end) {
+    long now = loop.nanoTime();
+    if (Math.floorDiv(now, GATHER.toNanos()) == Math.floorDiv(uploadedNanos, GATHER.toNanos())) {
+      return;
+    }
+    uploadedNanos = now;
+    calls.confirmLeadership();
+    checkFeed(gathered, end);
+    tailInBundles.add(sentThrough, end, calls.termIdAt(gatheredThrough).orElseThrow(), gathered);
+    claim(end);
+    logBytes += gatheredBytes;
+    goOnFrom(gatheredThrough);
   }
 
   private void markIdle(Point idle) {
     calls.confirmLeadership();
     archive.mark(idle);
+    checkLastObject();
     claim(idle);
+    replaceMark(idle);
+  }
+
+  private void replaceMark(Point idle) {
     Point earlier = mark;
     mark = idle;
     if (earlier != null && !earlier.equals(idle)) {
@@ -457,13 +568,16 @@ final class Uploader {
     return () -> segment != null ? archive.has(segment) : from == null || archive.has(from.point());
   }
 
-  /** The object that says so is worth nothing in a store that lacks the one before it. */
-  private void claim(Point written) {
+  /** A new object is worth nothing in a store that lacks the one before it. */
+  private void checkLastObject() {
     if (!lastObject().getAsBoolean()) {
       fastLane.close();
       completeAsOfMillis = 0;
       throw Code.UNAVAILABLE.because("the store has lost objects of it");
     }
+  }
+
+  private void claim(Point written) {
     claimedNanos = loop.nanoTime();
     if (base != null) {
       completeAsOfMillis = written.timeMillis();
@@ -482,7 +596,8 @@ final class Uploader {
     if (snapshot == null && isSnapshotDue()) {
       logBytes = 0;
       logSegments = 0;
-      snapshot = CompletableFuture.runAsync(this::takeSnapshot, snapshotThreads);
+      bulkBytes = 0;
+      snapshot = CompletableFuture.runAsync(this::takeSnapshot, services.snapshotThreads());
     }
   }
 
@@ -492,6 +607,9 @@ final class Uploader {
     }
     long ageMillis = source.nowMillis() - base.point().timeMillis();
     return logBytes >= Math.max(base.bytes(), MIN_LOG_BYTES)
+        || (bulkBytes >= Math.max(base.bytes() / BULK_SHARE, MIN_LOG_BYTES)
+            && archive.isShared()
+            && isOver(AFTER_BULK, bulkNanos))
         || (wasHurried && logSegments >= MAX_HURRIED_SEGMENTS)
         || (logBytes > 0
             && ageMillis
@@ -505,15 +623,8 @@ final class Uploader {
     try {
       calls.confirmLeadership();
       source.catalog().ifPresent(this::checkCatalogIsIn);
-      Manifest.Builder manifest = taken.copy().manifest().toBuilder();
-      manifest.setTermId(calls.termIdAt(taken.point().position()).orElseThrow());
-      Supplier<Optional<Part>> next = () -> onLoop.await(() -> taken.copy().next(PART_BYTES));
-      for (Optional<Part> part = next.get(); part.isPresent(); part = next.get()) {
-        archive.put(taken.point(), manifest.getParts(), part.get());
-        manifest.setParts(manifest.getParts() + 1);
-        manifest.setBytes(manifest.getBytes() + part.get().getSerializedSize());
-      }
-      archive.put(taken.point(), manifest.build());
+      long termId = calls.termIdAt(taken.point().position()).orElseThrow();
+      new SnapshotWriter(services, archive, taken.point(), termId, taken.copy()).write();
     } finally {
       onLoop.run(taken.copy()::close);
     }
@@ -542,30 +653,9 @@ final class Uploader {
       source.notePlace(backup, point);
       isPlaceNoted = true;
       noteProblem = "";
-      expiryThread.execute(() -> expire(() -> source.expireOtherPlaces(backup)));
+      expiry.startInOtherPlaces();
     } catch (Failure failure) {
       noteProblem = failure.getMessage();
-    }
-  }
-
-  /** It goes on trying until the next review, since the store's clock may not agree yet. */
-  private void expireIfDue() {
-    if (source.nowMillis() >= expiryMillis && expiry.isDone()) {
-      expiryMillis = source.nowMillis() + retention.dividedBy(EXPIRIES_PER_RETENTION).toMillis();
-      expiry = new CompletableFuture<>();
-      CompletableFuture<Void> end = expiry;
-      expiryThread.execute(() -> {
-        expire(() -> archive.expire(source.nowMillis(), retention));
-        end.complete(null);
-      });
-    }
-  }
-
-  private void expire(Runnable deletion) {
-    try {
-      deletion.run();
-    } catch (Failure failure) {
-      LOG.warn("Old backups of {} stay for now: {}", archive.title(), failure.getMessage());
     }
   }
 

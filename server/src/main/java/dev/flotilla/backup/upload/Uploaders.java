@@ -1,6 +1,8 @@
 package dev.flotilla.backup.upload;
 
+import com.google.common.collect.Comparators;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.Bundles;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.blob.Threads;
@@ -20,9 +22,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +37,13 @@ public final class Uploaders {
   private static final Duration PAUSE_AFTER_FAILURE = Duration.ofSeconds(2);
   private static final Duration POLL = Duration.ofMillis(20);
   private static final int SNAPSHOTS_AT_ONCE = 2;
+  private static final int SPARE_PUTS = 12;
+  private static final Duration TIDY_PERIOD = Duration.ofSeconds(4);
+
+  /** Bundles that are left behind go after twice this time, or twice this share, at most. */
+  private static final Duration SWEEP_PERIOD = Duration.ofMinutes(15);
+
+  private static final int SWEEPS_PER_RETENTION = 4;
   private static final int CATALOG_WATCHERS = 3;
 
   private record Running(BackedUpLog source, Uploader uploader, long sinceNanos) {}
@@ -41,19 +51,27 @@ public final class Uploaders {
   private final NodeContext context;
   private final Backup backup;
   private final Threads threads;
-  private final Executor snapshotThreads;
-  private final Executor expiryThread;
+  private final UploadServices services;
   private final LoopCalls onLoop;
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
   private final Map<BackedUpLog, Running> running = new LinkedHashMap<>();
+  private volatile int logs;
+  private @Nullable Bundler bundler;
 
-  public Uploaders(NodeContext context, Backup backup, Threads threads) {
+  public Uploaders(NodeContext context, Backup backup, Threads threads, UploadSizes sizes) {
     this.context = context;
     this.backup = backup;
     this.threads = threads;
-    this.snapshotThreads = threads.atMost(SNAPSHOTS_AT_ONCE);
-    this.expiryThread = threads.atMost(1);
     this.onLoop = new LoopCalls(context.loop(), threads);
+    this.services =
+        new UploadServices(
+            backup,
+            onLoop,
+            sizes,
+            threads.atMost(SNAPSHOTS_AT_ONCE),
+            threads.atMost(1),
+            new Semaphore(SPARE_PUTS),
+            () -> logs);
   }
 
   /** Call it before any of the replicas can have led. */
@@ -62,6 +80,7 @@ public final class Uploaders {
     CommitClock clock = host.commitClock();
     replicas.keepLogsUntilReleased();
     repeat(MARKER_PERIOD, () -> stopIfReplaced(replicas));
+    startBundles(backup.bundlesIn(context.self().region()));
     RemoteCatalog catalog = new RemoteCatalog(onLoop, new RoutingClient(context));
     CatalogWatch watch = new CatalogWatch(backup.catalog(), catalog);
     if (backup.regions().containsKey(context.self().region())) {
@@ -80,21 +99,32 @@ public final class Uploaders {
         });
   }
 
+  /** A folder has bundles only if it is the copy of a bucket. */
+  private void startBundles(Bundles bundles) {
+    if (bundles.place().isBucket()) {
+      bundler = new Bundler(context.random().nextLong(), bundles, backup.catalog(), threads);
+      repeat(TIDY_PERIOD, bundler::tidy);
+    }
+    Duration period =
+        Comparators.min(SWEEP_PERIOD, backup.retention().dividedBy(SWEEPS_PER_RETENTION));
+    repeat(period, () -> bundles.sweep(context.loop().wallMillis() - period.toMillis()));
+  }
+
   /** Every host looks, since the followers would otherwise elect another leader. */
   private void stopIfReplaced(Replicas replicas) {
-    try {
-      Map<Integer, Integer> eras = backup.replacedIn(context.self().region()).eras();
-      onLoop.run(() -> eras.forEach(replicas::enterEra));
-    } catch (Failure failure) {
-      LOG.debug("The markers of restores cannot be read now: {}", failure.getMessage());
-    }
+    Map<Integer, Integer> eras = backup.replacedIn(context.self().region()).eras();
+    onLoop.run(() -> eras.forEach(replicas::enterEra));
   }
 
   private void repeat(Duration pause, Runnable step) {
     threads.execute(() -> {
       while (true) {
         threads.sleep(pause);
-        step.run();
+        try {
+          step.run();
+        } catch (Failure failure) {
+          LOG.debug("The backup's upkeep is held up: {}", failure.getMessage());
+        }
       }
     });
   }
@@ -176,15 +206,18 @@ public final class Uploaders {
         .flatMap(Supplier::get)
         .filter(source -> !running.containsKey(source))
         .forEach(source -> {
-          Uploader uploader = new Uploader(source, backup, onLoop, snapshotThreads, expiryThread);
+          Uploader uploader =
+              new Uploader(source, services, source instanceof ShardSource ? bundler : null);
           running.put(source, new Running(source, uploader, context.loop().nanoTime()));
           threads.execute(() -> run(source, uploader));
         });
+    logs = running.size();
   }
 
   private void run(BackedUpLog source, Uploader uploader) {
     while (onLoop.get(source::isCurrent)) {
       uploader.pause(uploader.step() ? PAUSE : PAUSE_AFTER_FAILURE);
     }
+    uploader.close();
   }
 }

@@ -59,6 +59,7 @@ public final class Uploads implements LeaderFeature {
 
   private final NodeContext context;
   private final ShardLeader leader;
+  private final ImportPace pace;
   private final Supplier<WriterMark> writerMark;
 
   /** By the sequence number of the database's create. */
@@ -69,6 +70,7 @@ public final class Uploads implements LeaderFeature {
     this.writerMark = writerMark;
     this.context = context;
     this.leader = leader;
+    this.pace = new ImportPace(context.loop(), leader.replica()::backedUpThrough);
   }
 
   public static void serve(Network network, LocalLeaders<Uploads> uploads) {
@@ -89,7 +91,16 @@ public final class Uploads implements LeaderFeature {
     return turn.thenApply(_ -> takeInTurn(part))
         .exceptionallyCompose(leader::refuse)
         .thenCompose(stored -> stored)
+        .thenCompose(_ -> awaitBackup(part))
         .thenApply(_ -> Empty.getDefaultInstance());
+  }
+
+  /** The edge sends more only as parts are answered. The last one has committed. */
+  private CompletableFuture<?> awaitBackup(UploadPart part) {
+    int bytes = part.getPages().size();
+    return part.getFirst() + bytes / Page.BYTES > part.getPageCount()
+        ? CompletableFuture.completedFuture(null)
+        : pace.after(leader.replica().appliedStamp().getPosition().getIndex(), bytes);
   }
 
   private boolean isEarly(UploadPart part) {

@@ -194,6 +194,10 @@ public final class Leader implements RaftRole {
     hasReleased = true;
   }
 
+  public long released() {
+    return released;
+  }
+
   public boolean hasReleased() {
     return hasReleased;
   }

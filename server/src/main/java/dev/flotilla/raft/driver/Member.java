@@ -149,6 +149,13 @@ public final class Member implements Replica {
   }
 
   @Override
+  public long backedUpThrough() {
+    return raft.role() instanceof Leader leader && leader.hasReleased()
+        ? leader.released()
+        : Long.MAX_VALUE;
+  }
+
+  @Override
   public List<String> membersWithoutRoom() {
     return raft.role() instanceof Leader leader
         ? leader.followers().stream().filter(Progress::lacksRoom).map(Progress::follower).toList()

@@ -58,6 +58,11 @@ public interface Replica {
    */
   boolean awaitsBackup();
 
+  /** The last entry that the shard's backup has. It is past every entry if none follows the log. */
+  default long backedUpThrough() {
+    return Long.MAX_VALUE;
+  }
+
   /** A {@code NOT_LEADER} failure that hints at the leader, if this member knows one. */
   Failure notLeader();
 

@@ -23,7 +23,7 @@ class VerifierTest {
       store.beforeCall =
           () -> {
             if (left.decrementAndGet() == 0) {
-              backup.catalog().expire(store.nowMillis, RETENTION);
+              new ArchiveExpiry(backup.catalog()).expire(store.nowMillis, RETENTION);
             }
           };
 

@@ -9,15 +9,16 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 import com.google.common.collect.Range;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.ArchivedLog;
+import dev.flotilla.backup.CallingThread;
 import dev.flotilla.backup.MemoryBlobs;
 import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.ArchiveExpiry;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.TermHistory;
-import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
@@ -34,6 +35,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -219,7 +222,7 @@ class UploaderTest {
         .catalog()
         .put(new Point(Point.position(1, 5), 0), Manifest.newBuilder().setTermId(epochId).build());
     Backup places = new Backup(store, Map.of("region", new MemoryBlobs()), "fleet", RETENTION);
-    uploader = new Uploader(source, places, onLoop, Runnable::run, Runnable::run);
+    uploader = uploader(places, Runnable::run);
     source.watch.step();
     run(5);
     return uploader.archive;
@@ -394,7 +397,7 @@ class UploaderTest {
   @Test
   void theLogIsNotReleasedBeforeTheFirstSnapshot() {
     List<Runnable> snapshots = new ArrayList<>();
-    uploader = new Uploader(source, backup, onLoop, snapshots::add, Runnable::run);
+    uploader = uploader(backup, snapshots::add);
     write(10);
     assertThat(source.released).isZero();
 
@@ -541,7 +544,8 @@ class UploaderTest {
     assertThat(restoredFrom(oldest)).isEqualTo(source.contents());
 
     // A clock that jumps ahead.
-    archive.expire(clock.wallMillis() + Duration.ofDays(365).toMillis(), RETENTION);
+    new ArchiveExpiry(archive)
+        .expire(clock.wallMillis() + Duration.ofDays(365).toMillis(), RETENTION);
     assertThat(Duration.ofMillis(clock.wallMillis() - archive.snapshots().getFirst().timeMillis()))
         .isGreaterThanOrEqualTo(RETENTION);
   }
@@ -625,16 +629,14 @@ class UploaderTest {
     Point whole = archive.snapshots().getFirst();
     clock.advance(RETENTION.toMillis() * 2);
     archive.mark(new Point(source.last(), clock.wallMillis()));
-    archive.expire(clock.wallMillis(), RETENTION);
+    new ArchiveExpiry(archive).expire(clock.wallMillis(), RETENTION);
     assertThat(archive.snapshots()).hasSize(2).startsWith(whole);
   }
 
   @Test
   void dataLeavesInTimeThoughTheLogIsIdle() {
     Duration retention = Duration.ofMinutes(1);
-    uploader =
-        new Uploader(
-            source, new Backup(store, "fleet", retention), onLoop, Runnable::run, Runnable::run);
+    uploader = uploader(new Backup(store, "fleet", retention), Runnable::run);
     run(1);
     write(1);
     run(60);
@@ -658,8 +660,15 @@ class UploaderTest {
     assertRestoresAll();
   }
 
+  private Uploader uploader(Backup to, Executor snapshots) {
+    var services =
+        new UploadServices(
+            to, onLoop, UploadSizes.DEFAULT, snapshots, Runnable::run, new Semaphore(2), () -> 1);
+    return new Uploader(source, services, null);
+  }
+
   private Uploader newLeader() {
-    return new Uploader(source, backup, onLoop, Runnable::run, Runnable::run);
+    return uploader(backup, Runnable::run);
   }
 
   private void write(int seconds) {
@@ -685,24 +694,6 @@ class UploaderTest {
             archive.parts(snapshot).flatMap(part -> part.getValuesList().stream()),
             archive.entries(archive.chainFrom(snapshot)).map(Archive.Logged::bytes))
         .toList();
-  }
-
-  /** Runs each task at once, so nothing that is awaited can still be under way. */
-  private static final class CallingThread implements Threads {
-    @Override
-    public void execute(Runnable task) {
-      task.run();
-    }
-
-    @Override
-    public void waitFor(CompletableFuture<?> future) {
-      assertThat(future).isDone();
-    }
-
-    @Override
-    public void waitFor(CompletableFuture<?> future, Duration limit) {
-      waitFor(future);
-    }
   }
 
   /** A loop that runs its tasks at once. */

@@ -6,6 +6,8 @@ import static dev.flotilla.sim.fleet.Check.BACKUP_RESTORES;
 import static dev.flotilla.sim.fleet.Check.NAMED_OBJECTS_STAY;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
 
+import com.google.common.collect.Maps;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
@@ -13,7 +15,9 @@ import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ShardReplay;
+import dev.flotilla.backup.archive.SnapshotParts;
 import dev.flotilla.backup.archive.Verifier;
+import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
@@ -32,13 +36,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -109,10 +118,31 @@ final class BackupPromises {
           BACKUP_EXPIRES,
           () ->
               archive.snapshots().stream().filter(it -> it.timeMillis() < now).count() <= 1
-                  && !archive.hasObjectsBefore(archive.snapshots().getFirst()),
+                  && leftovers(archive, now).isEmpty(),
           "shard %s keeps objects that no restore needs",
           shard);
     }
+  }
+
+  /** The objects from before a time that no listed snapshot leads to, or names. */
+  private static List<String> leftovers(Archive archive, long millis) {
+    List<Point> snapshots = archive.snapshots();
+    Set<String> named = new HashSet<>();
+    snapshots.forEach(
+        it -> new SnapshotParts(archive).indexOf(it).forEach(part -> named.add(part.getName())));
+    String first =
+        archive.store().list(archive.root() + "/snapshots", "").findFirst().orElseThrow().name();
+    return Stream.of(
+            archive.store().list("fleet/bundles", ""),
+            archive.store().list(archive.root() + "/parts", ""),
+            archive
+                .store()
+                .list(archive.root() + "/log", "")
+                .filter(it -> it.name().compareTo(first) < 0))
+        .flatMap(objects -> objects)
+        .filter(it -> it.writtenMillis() < millis && !named.contains(it.name()))
+        .map(BlobStore.Listed::name)
+        .toList();
   }
 
   /** Empties every host's disk, and restores each shard as an operator would. */
@@ -179,10 +209,23 @@ final class BackupPromises {
         && chain.end().index() >= leader.getAppliedIndex();
   }
 
-  private static void compare(Chain chain, ReplicaStatus leader, View disk) {
+  /** Half of the time it restores only one family, as the export of a database does. */
+  private void compare(Chain chain, ReplicaStatus leader, View disk) {
     int shard = leader.getShard();
+    Map<ByteString, ByteString> wanted = dataIn(disk, shard);
+    Optional<ByteString> family =
+        wanted.keySet().stream()
+            .filter(key -> key.byteAt(Integer.BYTES) == 'p')
+            .map(key -> key.substring(0, Integer.BYTES + 1 + Long.BYTES))
+            .max(ByteString.unsignedLexicographicalComparator())
+            .filter(_ -> world.random().nextBoolean());
+    Predicate<ByteString> counts = key -> key.startsWith(family.orElse(ByteString.EMPTY));
     try (ScratchStore store = ScratchStore.in(FleetBackup.TEMPORARY)) {
-      ShardReplay replay = ShardReplay.fromSnapshotOf(chain, store, shard);
+      ShardReplay replay =
+          family
+              .map(it -> Longs.fromByteArray(it.substring(Integer.BYTES + 1).toByteArray()))
+              .map(it -> ShardReplay.forFamily(chain, store, shard, it))
+              .orElseGet(() -> ShardReplay.fromSnapshotOf(chain, store, shard));
       chain
           .archive()
           .entries(chain)
@@ -194,7 +237,8 @@ final class BackupPromises {
             }
           });
       BACKUP_RESTORES.require(
-          dataIn(store, shard).equals(dataIn(disk, shard)),
+          Maps.filterKeys(dataIn(store, shard), counts::test)
+              .equals(Maps.filterKeys(wanted, counts::test)),
           "shard %s comes back from %s with other data than its leader had",
           shard,
           chain.snapshot());

@@ -5,6 +5,7 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.blob.BlobStore;
 import dev.flotilla.backup.restore.ShardLoads;
 import dev.flotilla.backup.restore.StoredEnds;
+import dev.flotilla.backup.upload.UploadSizes;
 import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
@@ -30,12 +31,14 @@ final class FleetBackup implements AutoCloseable {
 
   private final World world;
   private final Duration retention;
+  private final UploadSizes sizes;
   private final Map<String, SimBucket> regions = new TreeMap<>();
   private final List<SimThreads> processes = new ArrayList<>();
   private final Timetable timetable;
 
   /** Call it before the boot. */
-  FleetBackup(Fleet fleet, Duration retention, boolean isBucket) {
+  FleetBackup(Fleet fleet, Duration retention, boolean isBucket, UploadSizes sizes) {
+    this.sizes = sizes;
     this.world = fleet.world();
     this.retention = retention;
     this.main = new SimBucket(world, isBucket);
@@ -47,8 +50,11 @@ final class FleetBackup implements AutoCloseable {
   static FleetBackup draw(Fleet fleet) {
     RandomGenerator random = fleet.world().random();
     boolean isBucket = random.nextInt(4) > 0;
+    int enoughBytes = 1 << random.nextInt(10, 20);
+    int partBytes = 1 << random.nextInt(11, 16);
+    UploadSizes sizes = new UploadSizes(enoughBytes, enoughBytes, partBytes / 2, partBytes);
     FleetBackup backup =
-        new FleetBackup(fleet, Duration.ofSeconds(random.nextInt(5, 70)), isBucket);
+        new FleetBackup(fleet, Duration.ofSeconds(random.nextInt(5, 70)), isBucket, sizes);
     for (Topology.Node node : fleet.world().topology().nodes()) {
       if (random.nextInt(6) == 0) {
         backup.regions.putIfAbsent(node.region(), new SimBucket(fleet.world(), isBucket));
@@ -120,7 +126,8 @@ final class FleetBackup implements AutoCloseable {
     roles
         .replicas()
         .ifPresent(it -> new ShardLoads(context, it, backup, null, threads, TEMPORARY).start());
-    Uploaders uploaders = new Uploaders(context, backup.writtenAt(context.level()::get), threads);
+    Uploaders uploaders =
+        new Uploaders(context, backup.writtenAt(context.level()::get), threads, sizes);
     roles.host().ifPresent(uploaders::addShards);
     roles.control().ifPresent(uploaders::addCatalog);
     uploaders.start();

@@ -1,0 +1,68 @@
+# A backup that keeps up, and costs a tenth
+
+**Problem.** With 7 GB a replica, the backup failed first. An import of 2 GB left its shard 174 s behind. Each shard made 44 puts and listings a minute, even when idle.
+Snapshots were uncompressed, and whole again every 42 hours. Restoring one database replayed its whole shard. For 18 TB that came to about $24,000 a month (calculated).
+
+This page was designed before the code was written. The verdicts on options that were not built are reasoning. The [manual](../docs/internals/backups.md) has what was built.
+
+## First, the simulator
+
+The backup blocks, on threads of its own, so the simulator had left it out.
+
+| Option | Verdict |
+|---|---|
+| Rewrite it with futures on the loop | 5,000 lines of working code, which the command line shares. Rejected. |
+| Run a whole step of an uploader in one event | No fault could fall between two requests, which is where all the races are. |
+| Virtual threads that take turns with the world's thread | Chosen. Every wait goes through `Threads`, and a thread runs only inside a background task. A seed replays exactly. |
+
+Its first runs found two small wrong claims in the released code: see [the bug's page](bugs/backup-claims-too-much.md). They also showed that expiries queued without bound behind a slow store.
+
+## Requests
+
+A put or a listing costs as much as 250 KB of traffic between regions. The customer would have 1,600 shards on 100 hosts, and all of them change in every 4 s.
+
+| Option | Verdict |
+|---|---|
+| Only share the idle marks | It meets the figure on an idle fleet, and saves nothing on a busy one. |
+| One object for each host, kept for the retention | A shard's restore would read 21,600 objects a day of every host that had led it, and one shard's gap would pin the others' deleted data. |
+| One object for each host, which repeats all that is not yet in the shards' own logs | A reader needs one request. But at 25 KB for each shard and round, the repeated bytes leave a saving of only 2.2 times. |
+| *Bundles* with only what is new, which are copied to the shards' own logs in turn | Chosen. A host makes two puts in a round however many shards it leads. Small writes are uploaded twice, which costs a tenth of the put that it saves. |
+
+Bundles are a buffer in front of the old layout, so retention, forks and places did not change. Three rules keep that safe, and none uses a clock:
+
+- A section is copied to its own log before its bundle or its pointer is deleted. Anyone may copy it, any number of times.
+- A leader's own log has no gap that a bundle must fill. A first design allowed one, and a reader that read bundles before the log would then have seen a gap that was not there.
+- A leader confirms its leadership again after its bundle is stored. So a successor, which removes the pointer, has seen all that was claimed.
+
+A folder gets no bundles. Its requests are free, and it keeps a layout in which each change is a file of its shard.
+
+The listing that notices a lost object ran every 20 s for each shard. No form of that fits the budget, so in a bucket a host now reviews one log every 4 minutes. That is a weaker promise, and the manual says so. An emptied bucket is still noticed in one round.
+
+## Lag
+
+Puts that overlap land in any order. If the fleet is lost just then, the store has a gap with later objects behind it, and a restore would refuse that as a lost object.
+
+| Option | Verdict |
+|---|---|
+| Larger segments, one at a time | One connection's speed is the limit, and the lag grows with the size. |
+| Pieces in parallel, and then a small object that names them | One more round trip and one more kind of garbage. |
+| Each segment's name says how far the log was stored when it set out | Chosen. It shows a loss only if the log does not reach that far. |
+
+An import is paced by holding back the answers to its parts. Queries are not paced, since the manual promises that none waits for the backup.
+
+## Snapshots
+
+| Option | Verdict |
+|---|---|
+| Pieces of 256 KiB, packed into large objects and read by range | The first plan. A later snapshot would name a pack for one live piece, and so keep a deleted database's bytes beyond the retention. Rewriting such packs costs what the sharing saves. |
+| Changes over a base snapshot | The base keeps deleted data too. |
+| Objects named by their hash | A delete that arrives late would hit the same content uploaded again. |
+| Each part is one object, cut where the keys say, and shared only while all of it is unchanged | Chosen. No object outlives the last snapshot that has all of its data. |
+
+A new snapshot still reads and hashes the whole shard on its leader. Tracking changed keys would save that, but a mistake in it would give a wrong snapshot, where this can only upload too much.
+
+Sharing has a price: a part that rots in the store spoils every snapshot that names it. A part that is missing is uploaded again.
+
+Parts end with a database's pages, and the manifest has each one's range of keys. So an idle database could later be served from the parts that a record names.
+
+## Measurements

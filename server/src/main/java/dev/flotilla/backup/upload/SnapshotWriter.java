@@ -1,0 +1,82 @@
+package dev.flotilla.backup.upload;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.SnapshotParts;
+import dev.flotilla.wire.backup.IndexedPart;
+import dev.flotilla.wire.backup.Manifest;
+import dev.flotilla.wire.backup.Part;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Uploads one snapshot. A shard's leaves out the parts that the archive's last one has. */
+final class SnapshotWriter {
+  private static final int READ_BYTES = 4 << 20;
+
+  private final UploadServices services;
+  private final Archive archive;
+  private final SnapshotParts parts;
+  private final Point point;
+  private final BackedUpLog.Copy copy;
+  private final Manifest.Builder manifest;
+  private final OverlappingPuts puts;
+
+  SnapshotWriter(
+      UploadServices services, Archive archive, Point point, long termId, BackedUpLog.Copy copy) {
+    this.services = services;
+    this.archive = archive;
+    this.parts = new SnapshotParts(archive);
+    this.point = point;
+    this.copy = copy;
+    this.manifest = copy.manifest().toBuilder().setTermId(termId);
+    this.puts = new OverlappingPuts(services.onLoop().threads(), services.sparePuts());
+  }
+
+  void write() {
+    if (copy.hasKeys() && archive.isShared()) {
+      Map<ByteString, IndexedPart> stored = parts.reserveFor(point);
+      PartCutter cutter = new PartCutter(services.sizes(), part -> add(part, stored));
+      readAll(read -> {
+        for (int i = 0; i < read.getKeysCount(); i++) {
+          cutter.add(read.getKeys(i), read.getValues(i));
+        }
+      });
+      cutter.cut();
+    } else {
+      readAll(part -> upload(count(part), part));
+    }
+    puts.finish();
+    archive.put(point, manifest.build());
+  }
+
+  private void readAll(Consumer<Part> sink) {
+    for (Optional<Part> read = next(); read.isPresent(); read = next()) {
+      sink.accept(read.get());
+    }
+  }
+
+  private Optional<Part> next() {
+    return services.onLoop().await(() -> copy.next(READ_BYTES));
+  }
+
+  private void add(Part part, Map<ByteString, IndexedPart> stored) {
+    int number = count(part);
+    IndexedPart own = SnapshotParts.describe(point, number, part);
+    manifest.addIndex(stored.getOrDefault(own.getSha256(), own));
+    if (!stored.containsKey(own.getSha256())) {
+      upload(number, part);
+    }
+  }
+
+  /** Gives the part's number. */
+  private int count(Part part) {
+    manifest.setBytes(manifest.getBytes() + part.getSerializedSize());
+    return manifest.setParts(manifest.getParts() + 1).getParts() - 1;
+  }
+
+  private void upload(int number, Part part) {
+    puts.start(() -> parts.put(point, number, part), () -> {});
+  }
+}
