@@ -142,6 +142,9 @@ final class Uploader {
 
   private long claimedNanos;
 
+  /** When it last asked for that segment. With bundles, a node's logs take turns to ask. */
+  private long checkedNanos;
+
   private volatile long completeAsOfMillis;
 
   /** Until it is, a restore may look in another place. */
@@ -540,6 +543,9 @@ final class Uploader {
     calls.confirmLeadership();
     checkFeed(gathered, end);
     tailInBundles.add(sentThrough, end, calls.termIdAt(gatheredThrough).orElseThrow(), gathered);
+    if (isOver(GATHER.multipliedBy(services.logs().getAsInt()), checkedNanos)) {
+      checkLastObject();
+    }
     claim(end);
     logBytes += gatheredBytes;
     goOnFrom(gatheredThrough);
@@ -570,6 +576,7 @@ final class Uploader {
 
   /** A new object is worth nothing in a store that lacks the one before it. */
   private void checkLastObject() {
+    checkedNanos = loop.nanoTime();
     if (!lastObject().getAsBoolean()) {
       fastLane.close();
       completeAsOfMillis = 0;

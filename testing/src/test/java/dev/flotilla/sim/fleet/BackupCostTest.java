@@ -12,6 +12,8 @@ import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three hosts with 15 shards, and a bucket with production's settings. */
 class BackupCostTest {
@@ -42,19 +44,20 @@ class BackupCostTest {
   void requestsGrowWithHostsAndNotWithShards() {
     Demand demand = new Demand(fleet, 3, 60);
     world.runFor(Duration.ofSeconds(40));
-    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 5);
+    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 6);
 
     demand.start(0, 20);
-    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 7);
+    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 8);
     assertThat(backup.main.objects().names("/bundles/")).hasSizeLessThan(HOSTS * 10);
   }
 
-  @Test
-  void aBucketThatWasEmptiedIsFilledAgainLongBeforeItsReviews() {
+  @ParameterizedTest
+  @ValueSource(strings = {"fleet/", "/shard-1003/"})
+  void whatWasEmptiedIsFilledAgainLongBeforeItsReview(String folder) {
     new Demand(fleet, 1, 10).start(0, 5);
     world.runFor(Duration.ofSeconds(20));
-    backup.main.objects().objects.clear();
-    world.runFor(Duration.ofSeconds(25));
+    backup.main.objects().names(folder).forEach(backup.main.objects().objects::remove);
+    world.runFor(Duration.ofSeconds(40));
 
     for (int shard = 1000; shard < 1012; shard++) {
       assertThat(backup.stored().shard(shard).latest().completeAsOf())
