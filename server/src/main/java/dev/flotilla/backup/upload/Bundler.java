@@ -111,7 +111,8 @@ final class Bundler {
     var _ =
         CompletableFuture.runAsync(() -> put(own, holds), Runnable::run)
             .whenComplete((_, thrown) -> {
-              Hold first = holds.stream().min(Comparator.comparing(it -> it.waitingSince)).get();
+              Hold first =
+                  holds.stream().min(Comparator.comparingLong(it -> it.waitingSince)).orElseThrow();
               for (Hold hold : holds) {
                 var _ =
                     thrown == null
