@@ -6,6 +6,7 @@ import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.Mode;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.object.session.OpenDatabase;
+import dev.flotilla.object.session.SessionView;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -70,7 +71,8 @@ final class ActiveRequests {
     return !call.baton.isEmpty() && node.peek.onlyEnds(call.requests, mayCommit) ? null : refusal;
   }
 
-  Request newRequest(QueryCall call, @Nullable Stream stream) {
+  /** A request that is to stand on a draft must have that one's connection, {@code drafted}. */
+  Request newRequest(QueryCall call, @Nullable Stream stream, @Nullable SessionView drafted) {
     // A request that was sent again ends before its edge gives up, or it could keep the lock.
     long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
     long limitMillis = database.usageGate.requestMillis(database.record);
@@ -86,8 +88,8 @@ final class ActiveRequests {
     }
     boolean isShortOfTime = runningMillis < limitMillis;
     Mode mode = isShortOfTime ? Mode.RESTARTABLE_WHOLE : Mode.RESTARTABLE;
-    Request request =
-        new Request(call, node.connections.take(database), permit, mode, nowNanos, deadlineNanos);
+    SessionView connection = drafted != null ? drafted : node.connections.take(database);
+    Request request = new Request(call, connection, permit, mode, nowNanos, deadlineNanos);
     if (stream != null) {
       request.carried = stream.state;
       request.turn = Batons.turnOf(call.baton);

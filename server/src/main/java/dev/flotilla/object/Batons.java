@@ -5,6 +5,7 @@ import static dev.flotilla.protocol.BatonMarks.parse;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.object.port.Turn;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
@@ -24,7 +25,7 @@ final class Batons {
   private static final int STREAM_BYTES = 10;
 
   private final NodeContext context;
-  private final int database;
+  private final String databaseId;
   private final long issuer;
 
   /** A baton that was issued here after this, and whose stream is not idle, has been used. */
@@ -32,7 +33,7 @@ final class Batons {
 
   Batons(NodeContext context, String databaseId) {
     this.context = context;
-    this.database = databaseId.hashCode();
+    this.databaseId = databaseId;
     this.issuer = context.random().nextLong();
     this.forgottenNanos = context.loop().nanoTime() - 1;
   }
@@ -48,13 +49,13 @@ final class Batons {
       baton.setStream(last.stream()).setTurn(last.number() + 1);
     }
     if (stream.fitsInBaton()) {
-      baton.setDatabase(database).setIssuer(issuer).setIssuedNanos(stream.issuedNanos);
+      baton.setDatabase(databaseId.hashCode()).setIssuer(issuer).setIssuedNanos(stream.issuedNanos);
       baton.setState(stream.state);
     } else if (stream.connection == null) {
       baton.setBesideStoredSql(stream.state.toBuilder().clearStoredSql());
     }
     if (stream.bequest != null) {
-      baton.setDatabase(database).setBequest(stream.bequest);
+      baton.setDatabase(databaseId.hashCode()).setBequest(stream.bequest);
     }
     stream.baton = stream.marks.baton(baton.build());
   }
@@ -80,12 +81,20 @@ final class Batons {
 
   /** The state that a baton carries, whether or not it has been used. */
   @Nullable StreamState stateIn(String text) {
+    return stateIn(text, databaseId);
+  }
+
+  /** The same, for any thread. */
+  static @Nullable StreamState stateIn(String text, String databaseId) {
+    if (text.isEmpty()) {
+      return null;
+    }
     BatonMarks marks = BatonMarks.in(text);
     if (marks.isNew()) {
       return StreamState.newBuilder().setForeignKeysOff(marks.hasKeysOff()).build();
     }
     Baton baton = parse(text);
-    return baton.hasState() && baton.getDatabase() == database
+    return baton.hasState() && baton.getDatabase() == databaseId.hashCode()
         ? baton.getState().toBuilder().clearStoredSql().build()
         : null;
   }

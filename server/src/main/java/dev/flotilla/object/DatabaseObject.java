@@ -5,6 +5,7 @@ import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.object.port.ShardPort;
+import dev.flotilla.object.session.Draft;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.StoredView;
 import dev.flotilla.object.version.Commit;
@@ -18,11 +19,13 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Attempt;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A database that is awake on its shard's leader. It belongs to the loop.
@@ -159,15 +162,33 @@ public final class DatabaseObject {
       return;
     }
     owedSyncCalls = Math.min(MAX_OWED_SYNC_CALLS, owedSyncCalls + CALLS_IN_SYNC);
-    Request request = requests.newRequest(call, stream);
+    Draft draft = takeDraft(call, stream);
+    Request request = requests.newRequest(call, stream, draft == null ? null : draft.connection);
     if (stream == null || !stream.holdsLock) {
       request.refusalOfWrites =
           database.usageGate.refusalOfWrites(database.record, database.activity);
     }
-    engine.run(request);
+    if (draft != null) {
+      engine.runDrafted(request, draft);
+    } else if (call.triedOn instanceof Drafter.Contended) {
+      engine.runContended(request);
+    } else {
+      engine.run(request);
+    }
     if (!request.hasEnded()) {
       keep(request, stream == null ? 0 : stream.storedSqlBytes);
     }
+  }
+
+  /** The call's draft, if it was made for this object and this stream. It serves one attempt. */
+  private @Nullable Draft takeDraft(QueryCall call, @Nullable Stream stream) {
+    if (!(call.triedOn instanceof Drafter.Drafted(Draft draft, StreamState carried))) {
+      return null;
+    }
+    call.triedOn = null;
+    boolean isSameStream =
+        stream == null || (stream.connection == null && stream.state.equals(carried));
+    return draft.database == database && isSameStream ? draft : null;
   }
 
   /**

@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.object.port.Turn;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.SessionView;
 import dev.flotilla.protocol.BatonMarks;

@@ -1,6 +1,9 @@
 package dev.flotilla.object;
 
+import com.google.common.collect.Iterables;
+import dev.flotilla.object.session.SessionView;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +28,9 @@ final class LockQueue {
 
   private volatile int size;
 
+  /** Whether one that holds a snapshot may be waiting. Looking at all of them takes too long. */
+  private boolean mayHaveSnapshots;
+
   /** For any thread. */
   int size() {
     return size;
@@ -37,6 +43,7 @@ final class LockQueue {
   /** A request whose turn with the lock came to nothing goes {@code first}. */
   void add(Request request, boolean first) {
     request.transactionsAtParking = transactions;
+    mayHaveSnapshots |= request.connection.heldVersion() != SessionView.NO_SNAPSHOT;
     if (first) {
       requests.addFirst(request);
     } else {
@@ -54,7 +61,33 @@ final class LockQueue {
     return removed;
   }
 
-  List<Request> removeAll(Predicate<Request> which) {
+  /** Those whose snapshot is older than {@code head}. */
+  List<Request> removeStale(long head) {
+    if (!mayHaveSnapshots) {
+      return List.of();
+    }
+    List<Request> stale = removeAll(it -> it.connection.heldVersion() < head);
+    mayHaveSnapshots = requests.stream().anyMatch(it -> it.connection.heldVersion() == head);
+    return stale;
+  }
+
+  /** Whether at least {@code count} wait, and the first so many are all of one kind. */
+  boolean startsWith(int count, Predicate<Request> kind) {
+    return size >= count && Iterables.all(Iterables.limit(requests, count), kind::test);
+  }
+
+  /** The first ones, as far as they are of one kind. */
+  List<Request> removeFirst(int most, Predicate<Request> kind) {
+    List<Request> removed = new ArrayList<>();
+    while (removed.size() < most && !requests.isEmpty() && kind.test(requests.getFirst())) {
+      removed.add(requests.removeFirst());
+      countWait(removed.getLast());
+    }
+    size = requests.size();
+    return removed;
+  }
+
+  private List<Request> removeAll(Predicate<Request> which) {
     List<Request> removed = requests.stream().filter(which).toList();
     requests.removeIf(which);
     size = requests.size();

@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.object.port.Turn;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;

@@ -9,6 +9,7 @@ import dev.flotilla.object.RequestState.OnWorker;
 import dev.flotilla.object.RequestState.Parked;
 import dev.flotilla.object.RequestState.Ready;
 import dev.flotilla.object.port.PipelinePeek;
+import dev.flotilla.object.port.Turn;
 import dev.flotilla.object.session.SessionView;
 import dev.flotilla.object.version.Commit;
 import dev.flotilla.object.version.Version;
@@ -17,7 +18,6 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -82,6 +82,12 @@ final class Request {
   /** Whether its session has begun the pipeline, and has not been rewound since. */
   boolean started;
 
+  /** Whether it is a write that met another on its way from a client loop. */
+  boolean isContended;
+
+  /** Whether a brief turn has been too little for it. */
+  boolean hasOverrun;
+
   /** Whether a repeat waits for its answer too. */
   boolean hasTwin;
 
@@ -143,13 +149,16 @@ final class Request {
     this.grant = call.grant;
     this.job = call.job;
     this.requests = call.requests;
-    this.writeKey =
-        call.idempotencyKey.isEmpty()
-            ? null
-            : WriteKey.newBuilder()
-                .setKey(call.idempotencyKey)
-                .setContext(Batons.contextOf(call.baton))
-                .build();
+    this.writeKey = writeKeyOf(call);
+  }
+
+  static @Nullable WriteKey writeKeyOf(QueryCall call) {
+    return call.idempotencyKey.isEmpty()
+        ? null
+        : WriteKey.newBuilder()
+            .setKey(call.idempotencyKey)
+            .setContext(Batons.contextOf(call.baton))
+            .build();
   }
 
   RequestState state() {
@@ -208,23 +217,25 @@ final class Request {
     return state instanceof Finished finished ? finished.stream() : null;
   }
 
-  Session.Progress advance(boolean brief) {
-    Session session = connection.session;
+  /** Has its session begin the pipeline, unless it has. Call it on the thread of its turn. */
+  void start() {
     if (!started) {
       started = true;
-      if (carried != null) {
-        session.unpack(carried);
-      }
-      connection.writeKey = writeKey;
-      connection.job = job;
-      connection.refusalOfWrites = refusalOfWrites;
-      connection.wasRefusedWrite = false;
-      session.start(requests, connection.answer.clear(), grant, deadlineNanos);
+      connection.setRequest(writeKey, job, refusalOfWrites);
+      connection.start(requests, grant, carried, deadlineNanos);
       if (dropped != null) {
-        session.interrupt();
+        connection.session.interrupt();
       }
     }
-    return session.advance(brief);
+  }
+
+  /** It can end while a worker still reads its requests, and its caller then reuses them. */
+  void moveToWorker(long pinnedVersion) {
+    if (requests == call.requests) {
+      requests = requests.share();
+    }
+    permit.watchRestriction();
+    moveTo(new OnWorker(pinnedVersion));
   }
 
   /** Its answer holds the results of every turn that was kept, and not only of the last. */
@@ -291,10 +302,7 @@ final class Request {
   /** Throws away all that it has done. */
   void rewind() {
     checkState(isRestartable(), "the request has left a trace");
-    connection.session.reset();
-    connection.session.release();
-    connection.answer.clear();
-    connection.endTurn();
+    connection.rewind();
     started = false;
     workedNanos = 0;
   }

@@ -24,6 +24,15 @@ public final class Throttle {
   /** Less demand than this a second is none. */
   private static final double LEAST_DEMAND = 0.05;
 
+  /** The request that is asked about. */
+  public enum Arrival {
+    NEW,
+    IN_TRANSACTION,
+
+    /** It will be asked about again, and counts only then. */
+    SUPPOSED
+  }
+
   final int ledgerShard;
   private double limit;
   private double part = 1;
@@ -41,13 +50,13 @@ public final class Throttle {
   }
 
   /** Notes that a request has come, and says whether it may start. */
-  public synchronized boolean allows(long perSecond, boolean inTransaction, long nowNanos) {
+  public synchronized boolean allows(long perSecond, Arrival arrival, long nowNanos) {
     // A limit that is raised holds at once.
     tokens += Math.max(0, (double) perSecond - limit);
     limit = (double) perSecond;
-    arrivals++;
+    arrivals += arrival == Arrival.SUPPOSED ? 0 : 1;
     fill(nowNanos);
-    return tokens + (inTransaction ? limit + OVERDRAFT : 0) >= 1;
+    return tokens + (arrival == Arrival.IN_TRANSACTION ? limit + OVERDRAFT : 0) >= 1;
   }
 
   public synchronized void take() {

@@ -315,6 +315,10 @@ public final class HostRig {
     return requireNonNull(hosts.get(host)).replicas().handOver(grace);
   }
 
+  public Host host(String name) {
+    return requireNonNull(hosts.get(name));
+  }
+
   /** The host must lead the first shard. */
   public ShardLeader leader(String host) {
     return requireNonNull(hosts.get(host)).leader(SHARD);

@@ -62,7 +62,7 @@ class RateLimitsTest {
       for (int i : asked) {
         Throttle throttle = limits.get(i).of(Tenant.of(7), LedgerRig.SHARD, LIMIT);
         long now = rig.world.context(HOSTS.get(i)).loop().nanoTime();
-        if (throttle.allows(LIMIT, /* inTransaction= */ false, now)) {
+        if (throttle.allows(LIMIT, Throttle.Arrival.NEW, now)) {
           throttle.take();
           allowed++;
         }

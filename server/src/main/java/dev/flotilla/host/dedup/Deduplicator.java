@@ -14,7 +14,7 @@ import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
-import dev.flotilla.object.Turn;
+import dev.flotilla.object.port.Turn;
 import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;

@@ -10,6 +10,7 @@ import dev.flotilla.host.services.Services;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.RequestShares;
+import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
@@ -108,7 +109,7 @@ public final class QueryGates implements QueryCall.Handler {
       Futures.on(loop, leadership.leader.refuse(refusal), _ -> {}, call::fail);
       return;
     }
-    if (call.triedOn == null) {
+    if (!(call.triedOn instanceof ReadSource)) {
       leadership.countQuery(call, object.database());
     }
     object.query(call);

@@ -15,6 +15,7 @@ import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.usage.RateLimits;
 import dev.flotilla.usage.Throttle;
+import dev.flotilla.usage.Throttle.Arrival;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.UsageLimits;
 import dev.flotilla.wire.usage.Excess;
@@ -50,6 +51,16 @@ public final class HostUsageGate implements UsageGate {
 
   @Override
   public @Nullable Failure refusal(Database database, Activity activity, boolean inTransaction) {
+    return refusal(database, activity, inTransaction ? Arrival.IN_TRANSACTION : Arrival.NEW);
+  }
+
+  @Override
+  public boolean wouldRefuse(Database database, Activity activity) {
+    return refusal(database, activity, Arrival.SUPPOSED) != null
+        || refusalOfWrites(database, activity) != null;
+  }
+
+  private @Nullable Failure refusal(Database database, Activity activity, Arrival arrival) {
     Standing standing = quotas.standing(database.getAccount());
     if (standing == null && !database.getConfiguration().hasLimits()) {
       return null;
@@ -58,7 +69,7 @@ public final class HostUsageGate implements UsageGate {
         database,
         activity.excess(),
         requireNonNullElse(standing, Standing.getDefaultInstance()),
-        inTransaction);
+        arrival);
   }
 
   @Override
@@ -66,14 +77,11 @@ public final class HostUsageGate implements UsageGate {
     Standing standing =
         requireNonNullElse(quotas.standing(database.getAccount()), Standing.getDefaultInstance());
     return refusal(
-        database,
-        activity.excess(),
-        standing.toBuilder().clearSuspended().build(),
-        /* inTransaction= */ false);
+        database, activity.excess(), standing.toBuilder().clearSuspended().build(), Arrival.NEW);
   }
 
   private @Nullable Failure refusal(
-      Database database, @Nullable Excess own, Standing standing, boolean inTransaction) {
+      Database database, @Nullable Excess own, Standing standing, Arrival arrival) {
     if (standing.getSuspended()) {
       return quotas.suspension(database.getAccount());
     }
@@ -85,11 +93,11 @@ public final class HostUsageGate implements UsageGate {
     }
     // The database's comes first, so that what it refuses takes nothing from the account's others.
     long ownRate = limitsOf(database).getRequestsPerSecond();
-    if (ownRate != 0 && !throttleOf(database).allows(ownRate, inTransaction, clock.nanoTime())) {
+    if (ownRate != 0 && !throttleOf(database).allows(ownRate, arrival, clock.nanoTime())) {
       return tooFast(DATABASE, ownRate);
     }
     long rate = standing.getRequestsPerSecond();
-    return rate == 0 || throttleOf(database, standing).allows(rate, inTransaction, clock.nanoTime())
+    return rate == 0 || throttleOf(database, standing).allows(rate, arrival, clock.nanoTime())
         ? null
         : tooFast(ORGANIZATION, rate);
   }

@@ -123,6 +123,16 @@ public final class SqlWorkers implements TurnRunners {
   }
 
   @Override
+  public boolean isFreeFor(Tenant tenant) {
+    lock.lock();
+    try {
+      return busy.total() + tasks.size() < CORES && hasRoomFor(tenant);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  @Override
   public void onBriefQuery(long account, String database) {
     largeMessages.onQuery(account, database, loop.nanoTime());
   }

@@ -15,29 +15,39 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StoreSql;
 import dev.flotilla.wire.hrana.StreamRequest;
+import org.jspecify.annotations.Nullable;
 
 /** What can be told of an encoded pipeline without running it. For one thread. */
 public final class PipelinePeek {
   /** A longer pipeline is not tried on a loop. */
   public static final int MAX_BRIEF_BYTES = 16 << 10;
 
-  private static final String[] QUERIES = {"select", "with", "values"};
+  private static final String[] QUERIES = {"select", "values"};
   private static final String[] TRANSACTIONS = {"begin", "commit", "end", "rollback"};
   private static final String[] ENDINGS = {"commit", "end", "rollback"};
   private static final String[] BEGIN = {"begin"};
   private static final String[] BEGIN_READ_ONLY = {"begin transaction readonly"};
+  private static final String[] WRITES = {"insert", "update", "delete", "replace"};
   private static final String[] WITH = {"with"};
   private static final String[] PRAGMA = {"pragma"};
   private static final int MAX_PRAGMA_BYTES = 256;
 
+  private interface TextTest {
+    /** {@code text} is null for a statement that names a stored one. */
+    boolean passes(@Nullable WireReader text);
+  }
+
+  private final TextTest readsBeforeClose = text -> textReads(text, /* closes= */ true);
+  private final TextTest readsOnOpenStream = text -> textReads(text, /* closes= */ false);
+  private final TextTest followTransaction = this::followTransaction;
   private final WireReader pipeline = new WireReader();
   private final WireReader request = new WireReader();
   private final WireReader step = new WireReader();
   private final AutocommitQuestion autocommitQuestion = new AutocommitQuestion();
 
-  // What the last guess at a read met. A statement that begins with WITH may be a write.
+  // What the last look at all statements met. One that begins with WITH may be a write.
   private boolean sawWith;
-  private boolean sawStatementAfterWith;
+
   private boolean leavesTransaction;
   private boolean sawPragma;
   private boolean isInReadOnlyTransaction;
@@ -87,10 +97,27 @@ public final class PipelinePeek {
     leavesTransaction = false;
     sawPragma = false;
     isInReadOnlyTransaction = false;
-    sawWith = false;
-    sawStatementAfterWith = false;
+
+    return allTexts(closes ? readsBeforeClose : readsOnOpenStream);
+  }
+
+  /** A guess, from each statement's first word, that a transaction is open at its end. */
+  public boolean leavesTransaction(Buffer requests) {
+    leavesTransaction = false;
+    return !closesStream(requests) && (!allTexts(followTransaction) || leavesTransaction);
+  }
+
+  private boolean followTransaction(@Nullable WireReader text) {
+    if (text != null && startsWithOneOf(text, TRANSACTIONS)) {
+      leavesTransaction = startsWithOneOf(text, BEGIN);
+    }
+    return true;
+  }
+
+  /** Whether the pipeline that was opened last has no script, and each statement passes. */
+  private boolean allTexts(TextTest test) {
     for (pipeline.rewind(); pipeline.next(); ) {
-      if (request.enter(pipeline).next() && !requestReads(closes)) {
+      if (request.enter(pipeline).next() && !requestPasses(test)) {
         return false;
       }
     }
@@ -99,11 +126,18 @@ public final class PipelinePeek {
 
   /** Whether it closes its stream, and looks as if only its last statement could write. */
   public boolean isSimple(Buffer requests) {
+    sawWith = false;
     return closesStream(requests)
-        && ((looksLikeRead(requests) && !sawStatementAfterWith)
+        && (allTexts(this::readsButForLastWith)
             || (pipeline.count(PipelineRequest.REQUESTS_FIELD_NUMBER) == 2
                 && pipeline.next()
                 && request.enter(pipeline).next(StreamRequest.EXECUTE_FIELD_NUMBER)));
+  }
+
+  private boolean readsButForLastWith(@Nullable WireReader text) {
+    boolean followsWith = sawWith;
+    sawWith = text != null && startsWithOneOf(text, WITH);
+    return !followsWith && (sawWith || textReads(text, /* closes= */ true));
   }
 
   public boolean isLoneStatement(Buffer requests) {
@@ -162,37 +196,43 @@ public final class PipelinePeek {
         && startsWithOneOf(statement, ENDINGS);
   }
 
-  private boolean requestReads(boolean closes) {
+  private boolean requestPasses(TextTest test) {
     return switch (request.field()) {
       case StreamRequest.EXECUTE_FIELD_NUMBER ->
           !request.enter(request).next(Execute.STMT_FIELD_NUMBER)
-              || textReads(request, Stmt.SQL_FIELD_NUMBER, closes);
+              || test.passes(textIn(request, Stmt.SQL_FIELD_NUMBER));
       case StreamRequest.STORE_SQL_FIELD_NUMBER ->
-          textReads(request, StoreSql.SQL_FIELD_NUMBER, closes);
+          test.passes(textIn(request, StoreSql.SQL_FIELD_NUMBER));
       case StreamRequest.BATCH_FIELD_NUMBER ->
-          !request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER) || stepsRead(closes);
+          !request.enter(request).next(RunBatch.BATCH_FIELD_NUMBER) || stepsPass(test);
       case StreamRequest.SEQUENCE_FIELD_NUMBER -> false;
       default -> true;
     };
   }
 
-  private boolean stepsRead(boolean closes) {
+  private boolean stepsPass(TextTest test) {
     for (request.enter(request); request.next(); ) {
       if (step.enter(request).next(Step.STMT_FIELD_NUMBER)
-          && !textReads(step, Stmt.SQL_FIELD_NUMBER, closes)) {
+          && !test.passes(textIn(step, Stmt.SQL_FIELD_NUMBER))) {
         return false;
       }
     }
     return true;
   }
 
+  private static @Nullable WireReader textIn(WireReader at, int textField) {
+    return at.enter(at).next(textField) ? at : null;
+  }
+
   /** A statement with no text names one that a closing pipeline has usually just stored. */
-  private boolean textReads(WireReader at, int textField, boolean closes) {
-    sawStatementAfterWith |= sawWith;
-    if (!at.enter(at).next(textField)) {
+  private boolean textReads(@Nullable WireReader at, boolean closes) {
+
+    if (at == null) {
       return closes || isInReadOnlyTransaction;
     }
-    sawWith |= startsWithOneOf(at, WITH);
+    if (startsWithOneOf(at, WITH)) {
+      return !writesAfterWith(at);
+    }
     if (startsWithOneOf(at, QUERIES)) {
       return true;
     }
@@ -203,6 +243,27 @@ public final class PipelinePeek {
     leavesTransaction = startsWithOneOf(at, BEGIN);
     isInReadOnlyTransaction = startsWithOneOf(at, BEGIN_READ_ONLY);
     return isInReadOnlyTransaction || (closes && startsWithOneOf(at, TRANSACTIONS));
+  }
+
+  /** The main statement's verb follows a closing bracket, as no such word does in a query. */
+  private static boolean writesAfterWith(WireReader text) {
+    byte[] sql = text.array();
+    for (int at = text.from(); at < text.until(); ) {
+      if (sql[at++] == ')') {
+        at = firstWord(sql, at, text.until());
+        for (String verb : WRITES) {
+          int end = at + verb.length();
+          if (hasAt(sql, at, text.until() - 1, verb) && !isInName(sql[end])) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  private static boolean isInName(byte character) {
+    return character == '_' || Character.isLetterOrDigit(character);
   }
 
   /** Passes over white space and comments. */

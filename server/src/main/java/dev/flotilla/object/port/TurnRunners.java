@@ -34,6 +34,11 @@ public interface TurnRunners {
   /** Runs a tenant's tasks, which may wait while it has its share of the threads. */
   Executor of(Tenant tenant);
 
+  /** Whether a tenant's next task would start without waiting for others. */
+  default boolean isFreeFor(Tenant tenant) {
+    return true;
+  }
+
   /** How many tasks can run at the same moment. */
   default int cores() {
     return 1;

@@ -12,7 +12,10 @@ public interface UsageGate {
   /** Why a request that has just come may not start, or null. */
   @Nullable Failure refusal(Database database, Activity activity, boolean inTransaction);
 
-  /** The same for a job of the operator's, which no suspension holds up. */
+  /** Whether a write would now be refused. Unlike a request, this look counts as no demand. */
+  boolean wouldRefuse(Database database, Activity activity);
+
+  /** As {@link #refusal}, for a job of the operator's, which no suspension holds up. */
   @Nullable Failure refusalOfOperator(Database database, Activity activity);
 
   /** Why it may only read, or null. */

@@ -24,6 +24,8 @@ import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StagedPages;
 import dev.flotilla.storage.Store;
+import dev.flotilla.wire.move.StreamState;
+import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -46,27 +48,34 @@ import org.jspecify.annotations.Nullable;
 public final class SessionView implements Backing {
   public static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
+  /**
+   * What a finished pipeline has left of its stream.
+   *
+   * @param packed null if the stream is closed, or needs its connection
+   */
+  public record Ending(boolean isClosed, @Nullable StreamState packed) {
+    public boolean keepsConnection() {
+      return !isClosed && packed == null;
+    }
+  }
+
   public final Session session;
   public final Buffer answer = new Buffer();
 
   /** What the turn has committed, in order. */
   public final List<Commit> commits = new ArrayList<>(1);
 
-  /** The running request's, until a commit has it. */
-  public @Nullable WriteKey writeKey;
-
-  /** The running request's. */
-  public @Nullable JobVisit job;
-
-  /** The running request's. */
-  public @Nullable Failure refusalOfWrites;
-
-  /** Whether that has failed one of its statements. */
+  /** Whether a quota has failed one of the running request's statements. */
   public boolean wasRefusedWrite;
 
   private final Executor background;
   private final PageLoader loader = new PageLoader();
   private OpenDatabase database;
+
+  // The running request's. Its key is kept until a commit has it.
+  private @Nullable WriteKey writeKey;
+  private @Nullable JobVisit job;
+  private @Nullable Failure refusalOfWrites;
 
   // What SQLite holds. A transaction keeps them from turn to turn.
   private Version snapshot;
@@ -79,6 +88,8 @@ public final class SessionView implements Backing {
   private TurnRunners.Pace pace = TurnRunners.Pace.FREE;
   private boolean mayWait;
   private boolean mayWrite;
+  private boolean isDraft;
+  private @Nullable Ending ending;
   private boolean hasWritten;
   private boolean isAwaited;
   private boolean wasKeptWaiting;
@@ -104,8 +115,38 @@ public final class SessionView implements Backing {
     database = other;
   }
 
+  /**
+   * Prepares to run a pipeline.
+   *
+   * @param carried what its stream had, if that came with no connection
+   */
+  public void start(
+      Buffer requests, Grant grant, @Nullable StreamState carried, long deadlineNanos) {
+    if (carried != null) {
+      session.unpack(carried);
+    }
+    wasRefusedWrite = false;
+    session.start(requests, answer.clear(), grant, deadlineNanos);
+  }
+
+  /** Says whose the next pipeline is. {@code quota} is why it may only read, or null. */
+  public void setRequest(
+      @Nullable WriteKey key, @Nullable JobVisit sender, @Nullable Failure quota) {
+    writeKey = key;
+    job = sender;
+    refusalOfWrites = quota;
+  }
+
+  /** Begins a turn that writes without the lock. See {@link Draft}. */
+  void beginDraft(Version version) {
+    beginTurn(version, /* mayWrite= */ true);
+    isDraft = true;
+  }
+
   public void beginTurn(Version version, boolean mayWrite) {
     this.mayWrite = mayWrite;
+    isDraft = false;
+    ending = null;
     hasWritten = writing;
     base = version;
     latest = version;
@@ -157,6 +198,26 @@ public final class SessionView implements Backing {
         background.execute(spill::close);
       }
     }
+  }
+
+  /** After a pipeline's last turn, gives the SQLite connection back unless the stream needs it. */
+  public Ending finish() {
+    if (ending == null) {
+      boolean isClosed = session.closedStream();
+      ending = new Ending(isClosed, isClosed || session.inTransaction() ? null : session.pack());
+      if (!ending.keepsConnection()) {
+        session.reset();
+      }
+    }
+    return ending;
+  }
+
+  /** Throws away the stream, and all that the turn has done. */
+  public void rewind() {
+    session.reset();
+    session.release();
+    answer.clear();
+    endTurn();
   }
 
   /** Lets go of the turn's commits, whether or not they have been published. */
@@ -220,7 +281,7 @@ public final class SessionView implements Backing {
 
   @Override
   public void read(int page, MemorySegment memory, long offset) {
-    if (!database.pages.copy(snapshot, page, memory, offset)) {
+    if (!database.pages.copy(snapshot, newestShared(), page, memory, offset)) {
       WorkingCopy.copy(load(page), memory, offset);
     }
     if (page == 1) {
@@ -245,7 +306,9 @@ public final class SessionView implements Backing {
       return Lock.STALE;
     }
     writing =
-        mayWrite && database.lock.hasRoomAfter(committedBytes) && database.lock.tryTake(this, base);
+        mayWrite
+            && database.lock.hasRoomAfter(committedBytes)
+            && (isDraft || database.lock.tryTake(this, base));
     hasWritten |= writing;
     return writing ? Lock.GRANTED : Lock.BUSY;
   }
@@ -405,9 +468,14 @@ public final class SessionView implements Backing {
     return database.account;
   }
 
+  /** Another's commit may get the same number as a draft's, so the cache is not asked for those. */
+  private long newestShared() {
+    return Math.min(snapshot.number, base.number);
+  }
+
   /** A page of the snapshot as the store keeps it. Its bytes may be {@code scratch}. */
   private Page stored(int number, byte[] scratch) {
-    Page page = database.pages.find(snapshot, number, scratch);
+    Page page = database.pages.find(snapshot, newestShared(), number, scratch);
     return page != null ? page : load(number);
   }
 

@@ -6,7 +6,10 @@ import dev.flotilla.sql.pipeline.Session;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** A node's idle connections. The one used last is used next, so it is in the processor's cache. */
+/**
+ * A node's idle connections. The one used last is used next, so it is in the processor's cache.
+ * Thread-safe, but for {@link #close}.
+ */
 public final class SessionViews {
   private static final int MAX_IDLE = 512;
 
@@ -22,7 +25,10 @@ public final class SessionViews {
   }
 
   public SessionView take(OpenDatabase database) {
-    SessionView connection = idle.pollLast();
+    SessionView connection;
+    synchronized (idle) {
+      connection = idle.pollLast();
+    }
     if (connection == null) {
       return open(database);
     }
@@ -30,17 +36,16 @@ public final class SessionViews {
     return connection;
   }
 
-  /** For any thread. */
   SessionView open(OpenDatabase database) {
     return new SessionView(sessions, context.background(), database);
   }
 
   /** Takes back one whose session has been reset. */
   public void recycle(SessionView connection) {
-    if (idle.size() < MAX_IDLE) {
-      idle.addLast(connection);
-    } else {
-      connection.session.close();
+    synchronized (idle) {
+      if (idle.size() < MAX_IDLE) {
+        idle.addLast(connection);
+      }
     }
   }
 

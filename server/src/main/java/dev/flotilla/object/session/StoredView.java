@@ -63,7 +63,7 @@ public final class StoredView implements DatabaseView {
 
   @Override
   public boolean copyPage(int number, MemorySegment memory, long offset) {
-    return database.pages.copy(version, number, memory, offset);
+    return database.pages.copy(version, version.number, number, memory, offset);
   }
 
   @Override

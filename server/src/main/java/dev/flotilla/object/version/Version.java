@@ -60,6 +60,9 @@ public final class Version {
   /** What its commit has changed. */
   public volatile TableChanges tables = TableChanges.UNKNOWN;
 
+  /** A hint that a draft is writing the next version, so that a second would be in vain. */
+  public volatile boolean isDrafted;
+
   /** Null once the store has them, and so all earlier ones too. */
   public volatile @Nullable Changes changes;
 

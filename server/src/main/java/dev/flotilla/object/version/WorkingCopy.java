@@ -134,13 +134,18 @@ public final class WorkingCopy {
     }
   }
 
-  /** False if the page is not in memory. */
-  public boolean copy(Version version, int number, MemorySegment memory, long offset) {
+  /**
+   * False if the page is not in memory.
+   *
+   * @param published the last of the version's commits that is, or will be, in the log
+   */
+  public boolean copy(
+      Version version, long published, int number, MemorySegment memory, long offset) {
     Page page = version.unstored(number);
     if (page == null) {
       // A part of a small database would save no load, so its pages all fare as the first does.
       int used = !isSmall(version) ? 1 : number == 1 ? version.pageCount : 0;
-      return cache.copy(cacheOwner, number, version.number, used, memory, offset);
+      return cache.copy(cacheOwner, number, published, used, memory, offset);
     }
     if (Version.isSpilled(page)) {
       return false;
@@ -154,10 +159,10 @@ public final class WorkingCopy {
   }
 
   /** Null if the page is not in memory. Its bytes may be {@code scratch}. */
-  public @Nullable Page find(Version version, int number, byte[] scratch) {
+  public @Nullable Page find(Version version, long published, int number, byte[] scratch) {
     Page page = version.unstored(number);
     if (page == null) {
-      return cache.get(cacheOwner, number, version.number, scratch);
+      return cache.get(cacheOwner, number, published, scratch);
     }
     return Version.isSpilled(page) ? null : page;
   }

@@ -172,14 +172,20 @@ enum PlantedBug {
       "Page page = head.unstored(number); if (page == null) { // A part"),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
       "object/Engine",
-      "if (!finished.keepsConnection()) { connection.session.reset();",
-      "if (!finished.keepsConnection()) { connection.session.reset();"
+      "if (ending.keepsConnection()) { return new Stream(connection); }",
+      "if (ending.keepsConnection()) { return new Stream(connection); }"
           + " node.connections.recycle(connection);"),
   LOST_WRITE_IS_REFUSED(
       "object/DatabaseObject",
       "request.firstCommit <= lastVersion ? Replies.unknown(cause) : cause",
       "cause"),
   STALE_SNAPSHOT_WRITES("object/session/SessionView", "snapshot != latest", "false"),
+  DRAFT_STANDS_ON_AN_OLD_HEAD(
+      "object/Engine", "lock.tryTake(draft, draft.base)", "lock.tryTake(draft, pages.head())"),
+  DRAFT_PASSES_A_HELD_LOCK(
+      "object/Engine", "lock.tryTake(draft, draft.base)", "draft.base == pages.head()"),
+  DRAFT_OUTLIVES_ITS_OBJECT("object/DatabaseObject", "draft.database == database &&", ""),
+  BATCH_GOES_ON_AFTER_A_GAP("object/Engine", "!fed.isBroken &&", ""),
   EDGE_RESENDS_BLINDLY("edge/query/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
       "control/sequencer/Sequencer",

@@ -77,6 +77,7 @@ final class Workload {
     weigh(0, 6, () -> thenRead(transactions.insert(fleet.anyEdge(), anyTarget(), anySize())));
     weigh(0, 4, () -> transactions.interact(fleet.anyEdge(), anyTarget(), anySize()));
     weigh(0, 2, this::writeRepeatedly);
+    weigh(0, 1, this::writeInCrowd);
     weigh(2, 8, () -> create(anyName(0)));
     weigh(0, 5, () -> delete(anyName(LASTING_NAMES)));
     weigh(0, 2, () -> management.describe(fleet.anyEdge(), anyName(0)));
@@ -251,6 +252,15 @@ final class Workload {
     Life life = anyTarget().life();
     if (life != null) {
       transactions.writeRepeatedly(life, anySize());
+    }
+  }
+
+  /** Writers that come together meet at the lock, and run as a batch. */
+  private void writeInCrowd() {
+    Machine edge = fleet.anyEdge();
+    Target target = anyTarget();
+    for (int i = random.nextInt(4, 12); i > 0; i--) {
+      thenRead(transactions.insert(edge, target, anySize()));
     }
   }
 

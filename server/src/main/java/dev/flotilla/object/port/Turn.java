@@ -1,4 +1,4 @@
-package dev.flotilla.object;
+package dev.flotilla.object.port;
 
 import com.google.protobuf.ByteString;
 import java.util.HexFormat;
