@@ -8,6 +8,9 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import dev.flotilla.pages.Page;
 import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
@@ -35,11 +38,16 @@ final class PageSlab {
   private static final int BODY = 32;
 
   private static final byte[] ZEROS = new byte[Page.BYTES];
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** A page's first long run of zeros. */
   record Gap(int start, int end) {
     static Gap of(byte[] page) {
       for (int line = 0; line < Page.BYTES; line += LINE_BYTES) {
+        if ((long) WORD.get(page, line) != 0) {
+          continue;
+        }
         int zeros = Arrays.mismatch(page, line, Page.BYTES, ZEROS, line, Page.BYTES);
         if (zeros < 0 || zeros >= 2 * LINE_BYTES) {
           int start = line;

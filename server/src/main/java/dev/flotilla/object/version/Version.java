@@ -19,9 +19,42 @@ public final class Version {
   /**
    * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
    * page that {@link #isSpilled} is in {@code spill}.
+   *
+   * @param earlier for each class of page numbers, the last version before this one that changed
+   *     such a page. A busy database has hundreds of unstored commits, too many to search each.
    */
   public record Changes(
-      Version previous, int[] numbers, Page[] pages, int count, @Nullable Spill spill) {}
+      Version previous,
+      int[] numbers,
+      Page[] pages,
+      int count,
+      @Nullable Spill spill,
+      @Nullable Version[] earlier) {
+    private static final int CLASSES = 64;
+    private static final @Nullable Version[] NONE = new Version[CLASSES];
+
+    Changes(Version previous, int[] numbers, Page[] pages, int count, @Nullable Spill spill) {
+      this(previous, numbers, pages, count, spill, lastChangesUpTo(previous));
+    }
+
+    private static @Nullable Version[] lastChangesUpTo(Version version) {
+      Changes changes = version.changes;
+      if (changes == null) {
+        return NONE;
+      }
+      @Nullable Version[] last = changes.earlier.clone();
+      for (int i = 0; i < changes.count; i++) {
+        last[changes.numbers[i] % CLASSES] = version;
+      }
+      return last;
+    }
+
+    /** The last earlier commit that may have changed the page, unless that is stored. */
+    @Nullable Changes earlierOf(int page) {
+      Version version = earlier[page % CLASSES];
+      return version == null ? null : version.changes;
+    }
+  }
 
   private static final byte[] NO_BYTES = {};
 
@@ -48,12 +81,6 @@ public final class Version {
   /** What its commit has on disk, if that was too large for memory. */
   public final @Nullable Spill spill;
 
-  /**
-   * The last version up to this one that changed page 1, as far as is known. Every commit looks for
-   * that page and few change it, so each would otherwise search all that are not stored yet.
-   */
-  private final Version ofFirstPage;
-
   /** The start of page 1, once somebody has read it. */
   public volatile byte @Nullable [] header;
 
@@ -79,10 +106,7 @@ public final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
-    this.ofFirstPage =
-        changes == null || (changes.count > 0 && changes.numbers[0] == 1)
-            ? this
-            : changes.previous.ofFirstPage;
+
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
@@ -108,9 +132,7 @@ public final class Version {
   }
 
   private @Nullable Page unstored(int page, boolean fetches) {
-    for (Changes at = (page == 1 ? ofFirstPage : this).changes;
-        at != null;
-        at = at.previous.changes) {
+    for (Changes at = changes; at != null; at = at.earlierOf(page)) {
       int index = Arrays.binarySearch(at.numbers, 0, at.count, page);
       if (index >= 0) {
         Page found = at.pages[index];

@@ -46,6 +46,7 @@ import org.jspecify.annotations.Nullable;
 public final class Runner {
   // An idle connection drops its cached pages once it has more than this many.
   private static final int IDLE_PAGES = 6;
+  private static final int IDLE_PAGES_IF_BUSY = 64;
   private static final int IDLE_PAGES_WITH_ROOM = 256;
 
   /** In a pool without room, only a connection that is used this often keeps pages or lookaside. */
@@ -288,7 +289,7 @@ public final class Runner {
     if (!foundSameContent) {
       return 0;
     }
-    return pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : isBusy ? IDLE_PAGES : 0;
+    return pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : isBusy ? IDLE_PAGES_IF_BUSY : 0;
   }
 
   /** Gives up a statement that has not finished, if there is one. */
