@@ -33,6 +33,7 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -128,6 +129,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     channel
         .pipeline()
         .addFirst(inflow)
+        .addFirst(
+            new FlushConsolidationHandler(
+                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
+                /* consolidateWhenNoReadInProgress= */ true))
         .addLast(new Fragments(context.limits().requestBytes()), this);
   }
 
