@@ -19,7 +19,6 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Attempt;
 import java.util.List;
@@ -170,8 +169,10 @@ public final class DatabaseObject {
     }
     if (draft != null) {
       engine.runDrafted(request, draft);
-    } else if (call.triedOn instanceof Drafter.Contended) {
+    } else if (call.triedOn == Draft.Skipped.CONTENDED) {
       engine.runContended(request);
+    } else if (call.triedOn == Draft.Skipped.LEAVES_TRANSACTION) {
+      engine.runOnWorker(request);
     } else {
       engine.run(request);
     }
@@ -182,12 +183,12 @@ public final class DatabaseObject {
 
   /** The call's draft, if it was made for this object and this stream. It serves one attempt. */
   private @Nullable Draft takeDraft(QueryCall call, @Nullable Stream stream) {
-    if (!(call.triedOn instanceof Drafter.Drafted(Draft draft, StreamState carried))) {
+    if (!(call.triedOn instanceof Draft draft)) {
       return null;
     }
     call.triedOn = null;
     boolean isSameStream =
-        stream == null || (stream.connection == null && stream.state.equals(carried));
+        stream == null || (stream.connection == null && stream.state.equals(draft.carried));
     return draft.database == database && isSameStream ? draft : null;
   }
 

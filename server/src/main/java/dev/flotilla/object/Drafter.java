@@ -26,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  * It belongs to its loop.
  */
 public final class Drafter implements QueryCall.Reader {
-  /** What a call carries to its object. */
-  sealed interface Outcome {}
-
-  /** {@code carried} is what the call's baton says that its stream has. */
-  record Drafted(Draft draft, @Nullable StreamState carried) implements Outcome {}
-
-  /** It looks like a write, and another was ahead of it. */
-  record Contended() implements Outcome {}
 
   private final AwakeDatabases awake;
   private final Resources node;
@@ -65,20 +57,24 @@ public final class Drafter implements QueryCall.Reader {
       return false;
     }
     StreamState carried = Batons.stateIn(call.baton, source.database().id());
-    if ((carried == null && !call.baton.isEmpty()) || peek.leavesTransaction(call.requests)) {
+    if (carried == null && !call.baton.isEmpty()) {
       return false;
     }
     scheduler.submit(new Arrival(call, source.database(), carried), loop.nanoTime());
     return true;
   }
 
-  private @Nullable Outcome draft(
+  /** Gives a {@link Draft}, or why there is none if that matters to the object. */
+  private @Nullable Object draft(
       QueryCall call, OpenDatabase database, @Nullable StreamState carried) {
     Database record = database.record;
     if (!call.isWanted()
         || !admits.test(call.grant, record)
         || database.usageGate.wouldRefuse(record, database.activity)) {
       return null;
+    }
+    if (peek.leavesTransaction(call.requests)) {
+      return database.lock.isFree() ? Draft.Skipped.LEAVES_TRANSACTION : null;
     }
     boolean isRead = call.grant.getReadOnly() || peek.looksLikeRead(call.requests);
     Version base = isRead ? database.pages.stored() : database.pages.head();
@@ -89,25 +85,25 @@ public final class Drafter implements QueryCall.Reader {
       return run(call, database, carried, base);
     }
     if (base.isDrafted || !database.lock.isFree()) {
-      return new Contended();
+      return Draft.Skipped.CONTENDED;
     }
     base.isDrafted = true;
-    Drafted drafted = run(call, database, carried, base);
-    base.isDrafted = !drafted.draft.connection.commits.isEmpty();
-    return drafted;
+    Draft draft = run(call, database, carried, base);
+    base.isDrafted = draft.commits();
+    return draft;
   }
 
-  private Drafted run(
+  private Draft run(
       QueryCall call, OpenDatabase database, @Nullable StreamState carried, Version base) {
     node.workers.onBriefQuery(database.account, database.id());
     SessionView connection = node.connections.take(database);
-    Draft draft = new Draft(database, connection, base);
+    Draft draft = new Draft(database, connection, base, carried);
     long limitNanos = MILLISECONDS.toNanos(database.usageGate.requestMillis(database.record));
     connection.setRequest(Request.writeKeyOf(call), /* sender= */ null, /* quota= */ null);
     connection.setQueueing(/* isAwaited= */ false, /* wasKeptWaiting= */ false, 0);
     connection.start(call.requests, call.grant, carried, loop.nanoTime() + limitNanos);
     draft.run(pace.start());
-    return new Drafted(draft, carried);
+    return draft;
   }
 
   private final class Arrival implements QueryScheduler.Entry {

@@ -69,7 +69,7 @@ final class WriteBatch {
   private void work(List<Request> part) {
     List<Draft> drafts = new ArrayList<>(part.size());
     for (Request request : part) {
-      Draft draft = new Draft(database, request.connection, last);
+      Draft draft = new Draft(database, request.connection, last, request.carried);
       request.connection.setQueueing(
           /* isAwaited= */ true, request.wasKeptWaiting, request.transactionsAhead);
       request.start();

@@ -6,6 +6,7 @@ import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.sql.resource.Restriction;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.move.StreamState;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -20,6 +21,15 @@ import org.slf4j.LoggerFactory;
  * be those that it {@linkplain #hasSameRules met}, and its commits must follow the head.
  */
 public final class Draft {
+  /** Why a call that has passed a client loop has no draft. */
+  public enum Skipped {
+    /** It looks like a write, and another was ahead of it. */
+    CONTENDED,
+
+    /** It would keep its SQLite connection, so it could not be dropped just anywhere. */
+    LEAVES_TRANSACTION
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(Draft.class);
 
   public final OpenDatabase database;
@@ -28,12 +38,17 @@ public final class Draft {
   /** The version that it began with. */
   public final Version base;
 
+  /** What its stream had before it. Null if that is new. */
+  public final @Nullable StreamState carried;
+
   private final Database record;
   private final @Nullable Restriction restriction;
   private final boolean hadListeners;
   private boolean isFinished;
 
-  public Draft(OpenDatabase database, SessionView connection, Version base) {
+  public Draft(
+      OpenDatabase database, SessionView connection, Version base, @Nullable StreamState carried) {
+    this.carried = carried;
     this.database = database;
     this.connection = connection;
     this.base = base;
@@ -72,9 +87,13 @@ public final class Draft {
     return isFinished;
   }
 
+  public boolean commits() {
+    return !connection.commits.isEmpty();
+  }
+
   /** The version that its commits lead to. */
   public Version result() {
-    return connection.commits.isEmpty() ? base : connection.commits.getLast().version();
+    return commits() ? connection.commits.getLast().version() : base;
   }
 
   /** Whether all that decides what a statement may do, and what a commit notes, is as it was. */
