@@ -40,6 +40,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Loops for the clients' connections](front-loops.md)
 - [One path for lone reads](one-path-for-reads.md)
 - [Forwarding and confirming from any loop](query-links.md)
+- [A write's SQL on any core](drafts.md)
 - [The transport](transport.md)
 - [WebSocket and cursors end at the edge](websocket-at-the-edge.md)
 - [Resending a write exactly once](exactly-once.md)

@@ -11,6 +11,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Records;
+import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -39,7 +40,10 @@ class DraftsTest extends OneDatabase {
   void addClientLoop() {
     rig.run(database, INSERT, "DELETE FROM t");
     clientLoop = world.machine("a").newLoop().loop();
-    reader = rig.host("a").readers().newEngine(clientLoop, new QueryScheduler(clientLoop));
+    reader =
+        rig.host("a")
+            .readers()
+            .newEngine(clientLoop, new QueryScheduler(clientLoop), LoopNetwork.NONE);
   }
 
   @Test
