@@ -75,7 +75,7 @@ public final class DatabaseObject {
     this.source = new StoredView.Source(database);
     this.engine = new Engine(node.resources, node.requests, database, events);
     this.log = new CommitLog(node.resources.context.background(), database, events);
-    WritePace pace = new WritePace(node.resources.loop, engine.waiting());
+    WritePace pace = new WritePace(node.resources.loop, engine.writers.waiting());
     this.stage = new CommitStage(node.resources.context, database, log, pace, events);
     this.requests = new ActiveRequests(node.resources, node.requests, database);
     this.streams = new IdleStreams(node.resources.context, database, node.streams, engine::close);
@@ -260,7 +260,7 @@ public final class DatabaseObject {
       return;
     }
     database.stopped = cause;
-    engine.stop();
+    engine.writers.stop();
     streams.clear();
     node.onStopped.accept(this);
     gate.close();
@@ -363,7 +363,7 @@ public final class DatabaseObject {
 
     @Override
     public CompletableFuture<?> lookForClient(Request request) {
-      return node.watchdog.lookForClient(request, engine.waiting());
+      return node.watchdog.lookForClient(request, engine.writers.waiting());
     }
 
     @Override
@@ -371,7 +371,7 @@ public final class DatabaseObject {
       if (request.isHeld()) {
         gate.hold(request);
       }
-      engine.onStagingEnded();
+      engine.writers.onStagingEnded();
     }
 
     @Override
@@ -383,13 +383,13 @@ public final class DatabaseObject {
         engine.drop(request, cause);
       }
       // The next commits have the same numbers, and its worker must not read a mix of both.
-      var _ = node.resources.waitWhile(request::isOnWorker).thenRun(engine::onStagingEnded);
+      var _ = node.resources.waitWhile(request::isOnWorker).thenRun(engine.writers::onStagingEnded);
     }
 
     @Override
     public void onStored() {
       node.resources.countPages(database);
-      engine.grantIfFree();
+      engine.writers.grantIfFree();
       gate.releaseDue();
       stage.resume();
     }

@@ -52,8 +52,8 @@ public final class Drafter implements QueryCall.Reader {
   @Override
   public boolean tryRead(QueryCall call) {
     loop.checkOwner();
-    if (call.requests.size() > PipelinePeek.MAX_BRIEF_BYTES
-        || !(awake.findWarm(call.route.getId()) instanceof StoredView.Source source)) {
+    StoredView.Source source = awake.findWarm(call.route.getId());
+    if (source == null || call.requests.size() > PipelinePeek.MAX_BRIEF_BYTES) {
       return false;
     }
     StreamState carried = Batons.stateIn(call.baton, source.database().id());

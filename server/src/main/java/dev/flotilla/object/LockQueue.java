@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The order in which requests get an object's write lock. It belongs to the engine.
+ * The order in which requests get an object's write lock. It belongs to the loop.
  *
  * <p>A request that closes its stream holds the lock for microseconds. Any other may keep it for
  * several round trips to its client. In order of arrival, every write would wait for all of those

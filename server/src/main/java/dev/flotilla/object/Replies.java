@@ -6,6 +6,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.StoredView;
+import dev.flotilla.protocol.AnswerDigest;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Completion;
@@ -197,7 +198,7 @@ final class Replies {
       streams.suspend(stream);
       if (stream.holdsLock && request.call.endsWithEdge) {
         stream.edgeWatch =
-            new EdgeWatch(node.context, request.call, engine::waitingWriters, stream.expire);
+            new EdgeWatch(node.context, request.call, engine.writers::size, stream.expire);
       }
     }
     database.activity.onAnswer(finished.rowsRead(), request.unbilledNanos, resultBytes);

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.session.SessionView;
+import dev.flotilla.protocol.AnswerDigest;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.protocol.BatonMarks.Tracking;
 import dev.flotilla.runtime.Loop;

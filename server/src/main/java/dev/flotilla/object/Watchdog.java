@@ -159,7 +159,7 @@ final class Watchdog {
       }
       it.request.permit.watchRestriction();
       if (it.request.isWaitingForLock()) {
-        it.engine.grantIfFree();
+        it.engine.writers.grantIfFree();
         it.engine.checkDeadline(it.request, nowNanos);
       } else if (it.request.isOnWorker()) {
         inspectWorker(it, nowNanos);

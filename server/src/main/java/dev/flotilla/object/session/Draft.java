@@ -44,7 +44,7 @@ public final class Draft {
   private final Database record;
   private final @Nullable Restriction restriction;
   private final boolean hadListeners;
-  private boolean isFinished;
+  private Progress progress = Progress.NEEDS_WORKER;
 
   public Draft(
       OpenDatabase database, SessionView connection, Version base, @Nullable StreamState carried) {
@@ -67,13 +67,14 @@ public final class Draft {
     connection.runUnder(pace, /* mayWait= */ false);
     thread.enter(database);
     try {
-      isFinished =
-          connection.session.advance(/* brief= */ true) == Progress.FINISHED
-              && !connection.finish().keepsConnection();
+      Progress made = connection.session.advance(/* brief= */ true);
+      if (made != Progress.FINISHED || !connection.finish().keepsConnection()) {
+        progress = made;
+      }
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError thrown) {
       LOG.debug("A draft is left to a worker, which reports this if it is no accident", thrown);
     } finally {
-      if (!isFinished) {
+      if (!isFinished()) {
         connection.rewind();
       }
       connection.session.release();
@@ -82,9 +83,14 @@ public final class Draft {
     }
   }
 
-  /** False if it met something slow or left a transaction open, and has been thrown away. */
+  /** False if it has been thrown away. */
   public boolean isFinished() {
-    return isFinished;
+    return progress == Progress.FINISHED;
+  }
+
+  /** Whether it met something slow or left a transaction open, as a second draft would. */
+  public boolean hasOverrun() {
+    return progress == Progress.NEEDS_WORKER;
   }
 
   public boolean commits() {

@@ -260,7 +260,8 @@ final class Workload {
     Machine edge = fleet.anyEdge();
     Target target = anyTarget();
     for (int i = random.nextInt(4, 12); i > 0; i--) {
-      thenRead(transactions.insert(edge, target, anySize()));
+      thenRead(
+          transactions.insert(random.nextInt(3) == 0 ? fleet.anyEdge() : edge, target, anySize()));
     }
   }
 

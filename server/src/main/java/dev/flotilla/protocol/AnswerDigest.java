@@ -1,4 +1,4 @@
-package dev.flotilla.object;
+package dev.flotilla.protocol;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
@@ -13,11 +13,11 @@ import dev.flotilla.wire.shard.Answer;
  * Hashes what a transaction's answers have shown its client. It leaves out the statements'
  * statistics, which differ between two runs that did the same.
  */
-final class AnswerDigest {
+public final class AnswerDigest {
   private AnswerDigest() {}
 
   /** The digest of a transaction that had {@code before}, and has now given an encoded answer. */
-  static long after(long before, Buffer answer) {
+  public static long after(long before, Buffer answer) {
     Hasher hasher = Hashing.murmur3_128().newHasher().putLong(before);
     add(new WireReader().open(answer), Answer.getDescriptor(), hasher);
     return hasher.hash().asLong() | 1;
