@@ -13,8 +13,12 @@ public final class Bridged {
   /** Runs {@code respond} there, and the rest of its body too if that is streamed. */
   public static CompletableFuture<Response> response(
       Bridge bridge, Supplier<CompletableFuture<Response>> respond) {
-    return bridge.call(() ->
-        respond.get().thenApply(response -> response.mapRest(rest -> new FarPieces(bridge, rest))));
+    return bridge
+        .call(() ->
+            respond
+                .get()
+                .thenApply(response -> response.mapRest(rest -> new FarPieces(bridge, rest))))
+        .thenApply(Response::finish);
   }
 
   /** The sink is not told what length to expect. */

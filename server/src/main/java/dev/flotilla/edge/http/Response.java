@@ -17,6 +17,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -30,7 +31,10 @@ public final class Response {
   }
 
   private final HttpResponse head;
-  private final byte[] body;
+  private byte[] body;
+
+  /** Set until {@link #finish} has made the body. */
+  private @Nullable Supplier<Object> lateJson;
 
   /** A large body is here instead. */
   private @Nullable Blocks blocks;
@@ -75,6 +79,13 @@ public final class Response {
 
   public static Response json(Object value) {
     return ok(ApiJson.CONTENT_TYPE, ApiJson.bytes(value));
+  }
+
+  /** Its value is made on the connection's loop, once it has crossed a bridge from the node's. */
+  public static Response lateJson(Supplier<Object> value) {
+    Response response = ok(ApiJson.CONTENT_TYPE, new byte[0]);
+    response.lateJson = value;
+    return response;
   }
 
   public static Response gzippedJson(Object value) {
@@ -141,6 +152,14 @@ public final class Response {
 
   public Response withStatus(int status) {
     head.setStatus(HttpResponseStatus.valueOf(status));
+    return this;
+  }
+
+  Response finish() {
+    if (lateJson != null) {
+      body = ApiJson.bytes(lateJson.get());
+      lateJson = null;
+    }
     return this;
   }
 

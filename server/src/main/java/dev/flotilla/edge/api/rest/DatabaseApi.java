@@ -178,12 +178,15 @@ public final class DatabaseApi {
                 ? databases.create(account, wanted, call.deadline())
                 : databases.refuse(account, wanted, Failure.of(thrown), call.deadline()))
         .thenCompose(outcome -> outcome)
-        .thenApply(database -> {
-          ObjectNode answer = ApiJson.object("database", view(account, call.request(), database));
-          return Boolean.TRUE.equals(body.token())
-              ? answer.put("jwt", databases.token(account, database, TokenTerms.FULL))
-              : answer;
-        });
+        .thenApply(database -> Response.lateJson(() -> created(account, call, body, database)));
+  }
+
+  /** For any thread. */
+  private ObjectNode created(Claims.Api account, ApiCall call, Create body, Database database) {
+    ObjectNode answer = ApiJson.object("database", view(account, call.request(), database));
+    return Boolean.TRUE.equals(body.token())
+        ? answer.put("jwt", databases.token(account, database, TokenTerms.FULL))
+        : answer;
   }
 
   private static Configuration firstConfiguration(Create body) {

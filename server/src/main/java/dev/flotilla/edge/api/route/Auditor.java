@@ -19,7 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -92,18 +92,25 @@ public final class Auditor {
   /** The same handler, audited. */
   Routes.Handler watch(Routes.Handler handler) {
     return call -> {
-      Function<ByteString, CompletableFuture<Response>> respond;
+      Routes.Admitted admitted;
       try {
-        respond = handler.admit(call);
+        admitted = handler.admit(call);
       } catch (Failure refusal) {
-        return _ -> completedFuture(record(call, ByteString.EMPTY, Response.of(refusal)));
+        return _ -> {
+          describe(call, ByteString.EMPTY);
+          return () -> completedFuture(record(call, Response.of(refusal)));
+        };
       }
-      return body ->
-          completedFuture(body)
-              .thenCompose(respond)
-              .exceptionally(thrown -> Response.of(Failure.of(thrown)))
-              .thenApply(response -> record(call, body, response))
-              .thenCompose(this::onceSaved);
+      return body -> {
+        describe(call, body);
+        Supplier<CompletableFuture<Response>> respond = admitted.read(body);
+        return () ->
+            completedFuture(respond)
+                .thenCompose(Supplier::get)
+                .exceptionally(thrown -> Response.of(Failure.of(thrown)))
+                .thenApply(response -> record(call, response))
+                .thenCompose(this::onceSaved);
+      };
     };
   }
 
@@ -114,7 +121,8 @@ public final class Auditor {
         : completedFuture(response);
   }
 
-  private Response record(ApiCall call, ByteString body, Response response) {
+  /** Notes all that the request itself says, on its connection's loop. */
+  private void describe(ApiCall call, ByteString body) {
     RequestHead request = call.request();
     AuditEntry.Builder entry =
         call.audit()
@@ -123,13 +131,16 @@ public final class Auditor {
                     .trustedProxies()
                     .callerOf(request.address(), request.list("x-forwarded-for")))
             .setMethod(request.method())
-            .setPath(request.safePath(this::isShown))
-            .setStatus(response.status());
+            .setPath(request.safePath(this::isShown));
+    addDetails(entry, request, body);
+  }
+
+  private Response record(ApiCall call, Response response) {
+    AuditEntry.Builder entry = call.audit().setStatus(response.status());
     if (entry.getRequestId().isEmpty()) {
-      entry.setRequestId(RequestLog.newId(context, request));
+      entry.setRequestId(RequestLog.newId(context, call.request()));
     }
     RequestLog.label(response, entry.getRequestId());
-    addDetails(entry, request, body);
     String organization =
         entry.getOrganization().isEmpty()
             ? call.placeholders().getOrDefault("org", entry.getDetailsOrDefault("slug", ""))

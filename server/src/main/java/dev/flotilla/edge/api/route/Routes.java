@@ -34,12 +34,14 @@ public final class Routes {
   public static final String ADMIN = "/admin/v1";
   public static final String ORGANIZATION = "/v1/organizations/{org}";
 
-  /**
-   * Checks a call's token, on the connection's loop, and says what the node's loop is to do with
-   * its body.
-   */
+  /** Checks a call's token, on the connection's loop. */
   interface Handler {
-    Function<ByteString, CompletableFuture<Response>> admit(ApiCall call);
+    Admitted admit(ApiCall call);
+  }
+
+  /** Reads a call's body, on that loop too, and gives what is left for the node's loop to do. */
+  interface Admitted {
+    Supplier<CompletableFuture<Response>> read(ByteString body);
   }
 
   public interface AccountAction<B> {
@@ -60,7 +62,7 @@ public final class Routes {
 
   /** Adds a page that needs no token. It has one meaning, so monitors may add what they like. */
   public void forAnyone(String path, Function<ApiCall, CompletableFuture<?>> action) {
-    Row page = new Row(Endpoint.get(path), call -> _ -> respond(action.apply(call)));
+    Row page = new Row(Endpoint.get(path), call -> _ -> () -> respond(action.apply(call)));
     rows.add(page);
     openPages.add(page);
   }
@@ -75,7 +77,10 @@ public final class Routes {
         endpoint,
         call -> {
           callers.admitOperator(call);
-          return bytes -> respond(action.apply(call, understand(call, bytes, bodyType)));
+          return bytes -> {
+            Supplier<B> body = understand(call, bytes, bodyType);
+            return () -> respond(action.apply(call, body.get()));
+          };
         });
   }
 
@@ -90,11 +95,11 @@ public final class Routes {
         endpoint.pattern().contains("{org}") ? endpoint : endpoint.taking(Callers.ORGANIZATION),
         call -> {
           Supplier<CompletableFuture<Claims.Api>> caller = callers.admitToAccount(call);
-          return bytes ->
-              caller
-                  .get()
-                  .thenCompose(account ->
-                      respond(action.run(account, call, understand(call, bytes, bodyType))));
+          return bytes -> {
+            Supplier<B> body = understand(call, bytes, bodyType);
+            return () ->
+                caller.get().thenCompose(account -> respond(action.run(account, call, body.get())));
+          };
         });
   }
 
@@ -102,11 +107,19 @@ public final class Routes {
     rows.add(new Row(endpoint, endpoint.method().equals("GET") ? handler : auditor.watch(handler)));
   }
 
-  private static <B extends Record> B understand(
+  /** What is wrong with a call is thrown only as its body is taken, after the caller's checks. */
+  private static <B extends Record> Supplier<B> understand(
       ApiCall call, ByteString bytes, Class<B> bodyType) {
-    call.deadline().checkNotRefused();
-    call.endpoint().check(call.request());
-    return Bodies.read(bytes, bodyType);
+    CompletableFuture<B> body =
+        CompletableFuture.completedFuture(bytes)
+            .thenApply(_ -> {
+              call.endpoint().check(call.request());
+              return Bodies.read(bytes, bodyType);
+            });
+    return () -> {
+      call.deadline().checkNotRefused();
+      return body.join();
+    };
   }
 
   public List<String> list() {
@@ -148,14 +161,14 @@ public final class Routes {
     Deadline deadline = new Deadline(clientLoop.context().loop());
     ApiCall call =
         new ApiCall(row.endpoint(), request, placeholders, deadline, AuditEntry.newBuilder());
-    var respond = row.handler().admit(call);
+    Admitted admitted = row.handler().admit(call);
     return Service.Handler.whole(
         clientLoop.budget(),
         Budget.SMALL_BYTES,
         /* intake= */ null,
         body -> {
           Supplier<CompletableFuture<Response>> answer =
-              () -> Bridged.response(clientLoop.bridge(), () -> respond.apply(body));
+              () -> Bridged.response(clientLoop.bridge(), admitted.read(body));
           return call.endpoint().is(Trait.HARMLESS)
               ? answer.get()
               : change(clientLoop.context(), call, answer);
