@@ -93,6 +93,9 @@ public final class Version {
   /** Null once the store has them, and so all earlier ones too. */
   public volatile @Nullable Changes changes;
 
+  /** They go once this is the head and is stored, so a quiet database holds none. */
+  volatile RecentPages recent;
+
   Version(
       Revision revision,
       int deleteCeiling,
@@ -106,7 +109,7 @@ public final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
-
+    this.recent = changes == null ? RecentPages.NONE : RecentPages.after(changes);
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
@@ -126,7 +129,15 @@ public final class Version {
     return unstored(page, /* fetches= */ false);
   }
 
-  /** The same with its bytes, for which it may wait for the disk. */
+  /** The same, or else the page if it has been written lately. */
+  @Nullable Page onHeap(int page) {
+    Page found = recent.find(page);
+    return found != null ? found : unstored(page);
+  }
+
+  /**
+   * The page, as {@link #unstored} has it but with its bytes, for which it may wait for the disk.
+   */
   public @Nullable Page fetchUnstored(int page) {
     return unstored(page, /* fetches= */ true);
   }

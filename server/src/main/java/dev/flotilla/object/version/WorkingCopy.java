@@ -19,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  * A database's pages as its leader sees them: what the store holds, under the commits that are
  * still being replicated. Any thread reads it, and only the loop moves it on.
  *
- * <p>A page is looked for among a version's unstored changes, then in the cache, then in the store.
- * A commit enters the cache before it leaves its version, so a reader never falls between the two.
+ * <p>A page is looked for among a version's recent pages and unstored changes, then in the cache,
+ * then in the store. A commit enters the cache before it leaves its version, so a reader never
+ * falls between the two.
  */
 public final class WorkingCopy {
   /** A commit's further pages only leave the cache, since copying them would hold the loop. */
@@ -115,6 +116,9 @@ public final class WorkingCopy {
     }
     stored = next;
     next.changes = null;
+    if (next == head) {
+      next.recent = RecentPages.NONE;
+    }
     if (next.spill != null) {
       next.spill.markStored();
     }
@@ -141,7 +145,7 @@ public final class WorkingCopy {
    */
   public boolean copy(
       Version version, long published, int number, MemorySegment memory, long offset) {
-    Page page = version.unstored(number);
+    Page page = version.onHeap(number);
     if (page == null) {
       // A part of a small database would save no load, so its pages all fare as the first does.
       int used = !isSmall(version) ? 1 : number == 1 ? version.pageCount : 0;

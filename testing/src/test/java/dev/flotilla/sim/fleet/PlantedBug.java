@@ -168,8 +168,8 @@ enum PlantedBug {
       "else { request.dependOn(connection.commits.isEmpty() ? 0 : connection.seenVersion());"),
   READ_SEES_AN_UNCOMMITTED_PAGE(
       "object/version/WorkingCopy",
-      "Page page = version.unstored(number); if (page == null) { // A part",
-      "Page page = head.unstored(number); if (page == null) { // A part"),
+      "Page page = version.onHeap(number); if (page == null) { // A part",
+      "Page page = head.onHeap(number); if (page == null) { // A part"),
   BUFFER_IS_REUSED_WHILE_ITS_ANSWER_WAITS(
       "object/Engine",
       "if (ending.keepsConnection()) { return new Stream(connection); }",
