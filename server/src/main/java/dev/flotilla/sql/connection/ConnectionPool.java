@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.sql.schema.Schema;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -22,11 +23,21 @@ import org.jspecify.annotations.Nullable;
  * <em>visitor</em>: it displaces no other, and is dropped as its stream ends, while its memory is
  * still in the processor's cache. The connection is then a spare for the next miss.
  *
+ * <p>A thread prefers the connection that it last used, so a busy schema gets one for each.
+ *
  * <p>A warm request locks only its bucket. The pool's own lock is for misses, and for connections
  * that come, go or change their size.
  */
 public final class ConnectionPool {
   private static final int MAX_IDLE_IN_BUCKET = 32;
+
+  /**
+   * A connection that changes cores brings its memory along, so a few hundred moves cost an open.
+   */
+  private static final int MOVES_WORTH_AN_OPEN = 256;
+
+  /** No more threads than a host's loops and one worker keep using a schema. */
+  private static final int MAX_THREADS = 10;
 
   /** A connection is counted again once its size has changed by this much. */
   private static final int RECOUNT_BYTES = 8 << 10;
@@ -50,6 +61,9 @@ public final class ConnectionPool {
     /** The pool's lock guards it. */
     private long lastMiss = NEVER;
 
+    /** How often a thread has found only other threads' connections. */
+    private int moves;
+
     /** How many databases have had the schema. A lost update only costs a miss. */
     int users;
 
@@ -63,7 +77,19 @@ public final class ConnectionPool {
       return family.spares;
     }
 
-    private synchronized @Nullable Runner poll() {
+    /** Null if it has none, or if this thread had better open one of its own. */
+    private synchronized @Nullable Runner poll(boolean mayGrow) {
+      Thread thread = Thread.currentThread();
+      for (Iterator<Runner> newest = idle.descendingIterator(); newest.hasNext(); ) {
+        Runner runner = newest.next();
+        if (thread.equals(runner.poolEntry().lastThread)) {
+          newest.remove();
+          return runner;
+        }
+      }
+      if (mayGrow && idle.size() < MAX_THREADS && ++moves % MOVES_WORTH_AN_OPEN == 0) {
+        return null;
+      }
       return idle.pollLast();
     }
 
@@ -92,6 +118,7 @@ public final class ConnectionPool {
 
     private long countedBytes;
     private long usedAtMiss;
+    private @Nullable Thread lastThread;
 
     /** For the stream that has the connection. */
     boolean hasVisitor;
@@ -145,7 +172,11 @@ public final class ConnectionPool {
   }
 
   @Nullable Runner take(Bucket bucket) {
-    Runner runner = bucket.poll();
+    return take(bucket, /* mayGrow= */ hasRoom());
+  }
+
+  private @Nullable Runner take(Bucket bucket, boolean mayGrow) {
+    Runner runner = bucket.poll(mayGrow);
     if (runner != null) {
       runner.poolEntry().bucket = null;
     }
@@ -155,7 +186,7 @@ public final class ConnectionPool {
   /** For a bucket that has none: another connection of its family, or else a new one. */
   Runner takeOther(Bucket bucket, Supplier<Runner> open) {
     boolean isVisitor = onMiss(bucket);
-    Runner runner = take(bucket.spares());
+    Runner runner = take(bucket.spares(), /* mayGrow= */ false);
     if (runner == null) {
       runner = takeStale(bucket.family);
     }
@@ -207,6 +238,7 @@ public final class ConnectionPool {
     Entry entry = runner.poolEntry();
     entry.bucket = bucket;
     entry.usedAtMiss = misses.get();
+    entry.lastThread = Thread.currentThread();
     long size = runner.memoryBytes();
     if (entry.countedBytes == 0 || Math.abs(size - entry.countedBytes) >= RECOUNT_BYTES) {
       count(entry, size);
@@ -222,7 +254,7 @@ public final class ConnectionPool {
    * spare. It would otherwise push a live one out, and the next new schema would have to open one.
    */
   void onUserDeleted(Bucket bucket) {
-    Runner runner = bucket.users == 1 ? take(bucket) : null;
+    Runner runner = bucket.users == 1 ? take(bucket, /* mayGrow= */ false) : null;
     if (runner != null) {
       give(runner, bucket.spares());
     }
