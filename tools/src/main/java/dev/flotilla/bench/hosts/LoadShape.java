@@ -11,7 +11,7 @@ enum LoadShape {
   WIDE(200_000, 0.8, ImmutableList.of(1, 1, 1)),
   FULL(1_000, 0.99, ImmutableList.of(1, 1, 1)),
   /** The usual load, with every database at the first site. */
-  LEADER(36_000, 0.99, ImmutableList.of(4, 2, 2)),
+  LEADER(36_000, 0.99, ImmutableList.of(4, 3, 3)),
   /** The target's busiest region, which has the fleet's hottest database. */
   REGION(30_000, 0.99, ImmutableList.of(5, 5, 5));
 

@@ -1,0 +1,89 @@
+# The target's busiest region
+
+## The problem
+
+Three sites of five cores, 2 ms apart, must take 30,000 ordinary queries and 450 lifecycles a second, beside one database with 35,000. That database is another one every 5 s.
+The aim was a p99 of 25 ms for reads, 35 for writes and 120 for a new database's first answer, with 99.99% answered. `bin/load region` is this load, and checks every answer.
+
+Unless it says otherwise, a figure is from a virtual machine of 32 AMD EPYC cores that ran nothing else. Waits are p50/p99 in ms. A request that fails counts as 10 s, so a p99 of *failed* means that over 1% did.
+
+## Lone reads on client loops were not enough
+
+9219f978 and c2f1ced3 took turns. The first pair of runs lost a quarter of its CPU time to the machine's host. The release was measured for 15 s after 40 s of half the load, and c2f1ced3 for 30 s after 40 s, of which 15 were at the full load.
+
+| At the full load | 9219f978 | c2f1ced3 |
+|---|---|---|
+| Ordinary read | 739/failed; 33/501; 48/failed | 60/223; 27/126; 27/128 |
+| Hot read | 207/failed; 73/failed; 64/failed | 201/failed; 70/3,076; 76/4,854 |
+| Queries that failed, in % | 41; 7.3; 7.8 | 4.4; 1.6; 2.0 |
+| The protocol loops, in % of a core | 95 to 100 | 89 to 93 |
+| Cores in use, of 15 | 7.9 to 8.3 | 9.2 to 9.5 |
+
+At half of the load, the release's ordinary reads took 20/192, 5.7/23 and 7.3/27. So moving lone reads cut the failures to a quarter, and left the loops full. A third of a loop was still SQL, of writes and of forwarded reads.
+
+## With forwarding and writes on client loops, the limit is the whole site
+
+These are single runs of 25 s, of [query links](query-links.md) and [drafts](drafts.md) as they first were, in 06033f8a, which is on no branch. It also ran an overtaken read again, as described below.
+
+| Variant | Ordinary read | Hot read | Hot write | µs a query |
+|---|---|---|---|---|
+| Defaults | 4.6/35 | 7.7/123 | 17/694 | 182 |
+| A heap of 6 GiB, touched at the start | 4.6/88 | 14/1,992 | 36/2,155 | 191 |
+| That, with no copies of the hot database | 4.8/94 | 8.7/3,203 | 22/3,967 | 192 |
+| That heap, with three client loops and not four | 4.3/44 | 7.7/failed | 12/failed | 171 |
+| That heap, with ZGC | 5.4/80 | 14/1,570 | 41/2,312 | 189 |
+| That heap, with the JVM's usual inlining | 5.8/103 | 14/3,410 | 37/4,168 | 189 |
+
+The guess was that the collector came next, since each host pauses for about 10 ms every 3.5 s. It does not: few bursts of slow queries began with a pause, and ZGC had the same ones. No option was changed.
+Nor is it the first second of a hot database. The bursts came at any time in its five.
+
+The protocol loops were now at 60 to 69%, and the hot site used 4.2 to 4.5 of its five cores. In five runs of the six, a hot site fell over a second behind, most often the second site. Its cores are 5 to 9, which may span two of the processor's caches; that was not checked.
+
+| The hot site, with the defaults | % of a core running | And waiting for one |
+|---|---|---|
+| Four client loops | 289 | 75 |
+| The protocol loop | 69 | 25 |
+| SQL workers | 55 | 53 |
+| Syncs | 7 | 21 |
+| Compactions, checkpoints and compilers | 29 | 33 |
+
+## The roofline
+
+By the profile, a read costs a client loop about 24 µs of SQL, 15 of HTTP and JSON, and 16 in the kernel, whose loopback also does the receiver's part. The hot site takes 38,000 queries a second, so that is 2.1 cores.
+Its protocol loop needs 0.6, the hot database's writes 0.3, the lifecycles' SQL 0.25, and the store and compilers 0.3. That makes 3.6 of five cores before any packet between nodes, and no part of it is over a quarter.
+So this machine can hold the load, but at 70% or more, and twice the load needs a query to cost half as much.
+
+## What was changed
+
+These were profiled on 12 Intel cores of a busy machine. Its generator was full from 34,000 queries a second, so it shows shares of CPU and no waits.
+
+### Reads that a commit overtook
+
+The page cache has only a page's last stored version. When a commit was stored during a read, the read lost its page and went to a worker. The worker began with the version of the moment when it was given the read, which was overtaken again, so it searched the store twice for each page.
+That was a quarter of the workers' time. It feeds itself: a busier host leaves its readers further behind. In the runs above, 12,000 to 48,000 reads were passed on, and the bad runs had up to two cores of work in threads that had since ended.
+
+| Try | Outcome |
+|---|---|
+| Run the read again on the later version, up to four times | It is in the runs above, and did not end the collapses. It does nothing for a worker. |
+| **Each version of a busy database refers to its 128 lately written pages** | The workers' loads of pages fell from 25% of their time to under 2%. These pages also need no lock, where all of a small database shares one in the cache. |
+
+A database is busy from when two of its commits overlap until its head is stored, so a quiet one holds nothing.
+
+### Management calls
+
+A create's body was parsed twice on the protocol loop, once for the audit list, and its token was signed there. The connection's loop now does those. They were 3.7% of the protocol loop, at 207 lifecycles a second, and the site's CPU is the same.
+
+### A connection for each thread
+
+All of a host's loops took a hot database's connections from one stack, so each connection kept changing cores. A thread now prefers the one that it last used, and a schema that moves 256 times gets another.
+On the Intel cores this showed no gain beyond the noise: a query cost 183 µs without it, and 179 and 186 with it.
+
+## What was not kept, or not built
+
+| Idea | Outcome |
+|---|---|
+| Turns of 0.2 ms for the protocol loop and the sync thread, so that they take a core as they wake | The sync thread waited for 11% of the time and not 20%. The loop waited as long as before, and a write's median stayed at 8.5 ms. |
+| No copies for a database whose other edges send few reads | A copy's question then serves about one read. But copies take a sixth of the reads off the site that is short of cores, and the run above shows no gain. The rule is as it was. |
+| A delete counts only its own database's activity, and not the shard's | Reasoned only. It would save 1% of the loop, but the deletes happen to spread out what would be one long pause each second. |
+| A cheaper search of the store's overlay | It is 8% of the protocol loop, which is 1% of a hot site. |
+| Halving the catalog's cost for each change | Not begun. It is 7% of a protocol loop here, at a thirteenth of the fleet's changes. |
