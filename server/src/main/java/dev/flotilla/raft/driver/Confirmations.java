@@ -92,12 +92,16 @@ public final class Confirmations {
     if (round == null) {
       round = new Round(shard);
       byShard.put(shard, round);
-      unsent.add(round);
-      if (unsent.size() == 1) {
-        loop.execute(send);
-      }
+      sendLater(round);
     }
     round.waiters.add(waiter);
+  }
+
+  private void sendLater(Round round) {
+    unsent.add(round);
+    if (unsent.size() == 1) {
+      loop.execute(send);
+    }
   }
 
   private void send() {
@@ -145,6 +149,7 @@ public final class Confirmations {
   private final class Round implements Completion {
     final int shard;
     final List<Waiter> waiters = new ArrayList<>(2);
+    private boolean isHedged;
     private boolean hasAskedLeader;
     private boolean isOver;
 
@@ -152,8 +157,21 @@ public final class Confirmations {
       this.shard = shard;
     }
 
+    /** A follower is late. Its ack still counts if it is the first. */
+    void askAnother() {
+      if (isOver) {
+        return;
+      }
+      if (isHedged) {
+        askLeader();
+      } else {
+        isHedged = true;
+        sendLater(this);
+      }
+    }
+
     void askLeader() {
-      if (!hasAskedLeader) {
+      if (!hasAskedLeader && !isOver) {
         hasAskedLeader = true;
         toNodeLoop.execute(() -> requireNonNull(members.apply(shard)).confirmLeadership(this));
       }
@@ -212,7 +230,7 @@ public final class Confirmations {
         isLate = true;
         late.add(peer);
       }
-      rounds.forEach(Round::askLeader);
+      rounds.forEach(Round::askAnother);
     }
 
     @Override
