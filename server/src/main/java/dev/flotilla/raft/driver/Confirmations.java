@@ -92,16 +92,12 @@ public final class Confirmations {
     if (round == null) {
       round = new Round(shard);
       byShard.put(shard, round);
-      sendLater(round);
+      unsent.add(round);
+      if (unsent.size() == 1) {
+        loop.execute(send);
+      }
     }
     round.waiters.add(waiter);
-  }
-
-  private void sendLater(Round round) {
-    unsent.add(round);
-    if (unsent.size() == 1) {
-      loop.execute(send);
-    }
   }
 
   private void send() {
@@ -149,7 +145,6 @@ public final class Confirmations {
   private final class Round implements Completion {
     final int shard;
     final List<Waiter> waiters = new ArrayList<>(2);
-    private boolean isHedged;
     private boolean hasAskedLeader;
     private boolean isOver;
 
@@ -157,21 +152,8 @@ public final class Confirmations {
       this.shard = shard;
     }
 
-    /** A follower is late. Its ack still counts if it is the first. */
-    void askAnother() {
-      if (isOver) {
-        return;
-      }
-      if (isHedged) {
-        askLeader();
-      } else {
-        isHedged = true;
-        sendLater(this);
-      }
-    }
-
     void askLeader() {
-      if (!hasAskedLeader && !isOver) {
+      if (!hasAskedLeader) {
         hasAskedLeader = true;
         toNodeLoop.execute(() -> requireNonNull(members.apply(shard)).confirmLeadership(this));
       }
@@ -230,7 +212,7 @@ public final class Confirmations {
         isLate = true;
         late.add(peer);
       }
-      rounds.forEach(Round::askAnother);
+      rounds.forEach(Round::askLeader);
     }
 
     @Override
