@@ -15,6 +15,7 @@ import dev.flotilla.transport.LoopNetwork;
 import dev.flotilla.wire.raft.LeaderAck;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -24,15 +25,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has this node's leaders confirmed for the reads of one loop, to which it belongs.
  *
- * <p>The loop asks a follower itself, in one call for all the shards of a turn, if it has a
- * connection to one whose ack is enough. Otherwise, and as soon as that follower is late or
- * refuses, the leader runs one of its own rounds on the node's loop.
+ * <p>The loop asks a follower itself, in one call for all its shards, if it has a connection to one
+ * whose ack is enough. Otherwise, and as soon as that follower is late or refuses, the leader runs
+ * one of its own rounds on the node's loop.
  */
 public final class Confirmations {
   /** A read. It hears on this loop, in a later task. */
   public interface Waiter {
     void onConfirmed(boolean isLeader);
   }
+
+  /**
+   * Calls to a distant follower are half its round trip apart, up to this. Each wakes both nodes
+   * twice, and a read that waits that long anyway can wait a little for company. A client with one
+   * read at a time never does. The figures are in journal/query-links.md.
+   */
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
+
+  /** A shorter pause would cost more than it saves. */
+  private static final long LEAST_PAUSE_NANOS = MAX_PAUSE_NANOS / 2;
 
   private final Loop loop;
   private final LoopNetwork network;
@@ -42,7 +53,7 @@ public final class Confirmations {
   private final LeaderAckCodec codec = new LeaderAckCodec();
   private final Runnable send = this::send;
 
-  /** Those of this turn. No read may join one that has left. */
+  /** Those of the next call. No read may join one that has left. */
   private final IntObjectMap<Round> byShard = new IntObjectHashMap<>();
 
   private final List<Round> unsent = new ArrayList<>();
@@ -51,12 +62,15 @@ public final class Confirmations {
   /** Each follower, once for each call that it is late with. */
   private final Multiset<String> late = HashMultiset.create();
 
+  private long pausedUntilNanos;
+
   /** Any thread may use {@code members}. */
   public Confirmations(
       Loop loop, Loop nodeLoop, LoopNetwork network, IntFunction<@Nullable Member> members) {
     this.loop = loop;
     this.network = network;
     this.members = members;
+    this.pausedUntilNanos = loop.nanoTime();
     if (loop.equals(nodeLoop)) {
       this.toNodeLoop = Runnable::run;
       this.fromNodeLoop = loop;
@@ -94,10 +108,19 @@ public final class Confirmations {
       byShard.put(shard, round);
       unsent.add(round);
       if (unsent.size() == 1) {
-        loop.execute(send);
+        sendSoon();
       }
     }
     round.waiters.add(waiter);
+  }
+
+  private void sendSoon() {
+    long leftNanos = pausedUntilNanos - loop.nanoTime();
+    if (leftNanos > 0) {
+      loop.schedule(Duration.ofNanos(leftNanos), send);
+    } else {
+      loop.execute(send);
+    }
   }
 
   private void send() {
@@ -112,10 +135,15 @@ public final class Confirmations {
       }
     }
     unsent.clear();
+    long pauseNanos = questions.isEmpty() ? 0 : MAX_PAUSE_NANOS;
     for (Question question : questions) {
       network.call(question.peer, question);
+      pauseNanos = Math.min(pauseNanos, question.roundTripNanos / 2);
     }
     questions.clear();
+    if (pauseNanos >= LEAST_PAUSE_NANOS) {
+      pausedUntilNanos = loop.nanoTime() + pauseNanos;
+    }
   }
 
   /** It prefers a call that is being made, and then a packet that is leaving anyway. */
@@ -141,7 +169,7 @@ public final class Confirmations {
     return questions.getLast();
   }
 
-  /** One shard's reads of one turn. The follower's ack or the leader's round ends it. */
+  /** One shard's reads of one call. The follower's ack or the leader's round ends it. */
   private final class Round implements Completion {
     final int shard;
     final List<Waiter> waiters = new ArrayList<>(2);
@@ -179,10 +207,12 @@ public final class Confirmations {
 
   private final class Question extends LeaderAckCall {
     final List<Round> rounds = new ArrayList<>();
+    final long roundTripNanos;
     private boolean isLate;
 
     Question(Witness witness) {
       super(loop, codec, PeerCalls.LEADER_ACK, witness.name(), witness.roundTripNanos());
+      this.roundTripNanos = witness.roundTripNanos();
     }
 
     @Override
