@@ -203,3 +203,4 @@ Each file gives the state of things when it was written, under the names that th
 - [What became of the doubts about the promises](promises.md)
 - [Proxies, poolers and other clients](proxies-and-poolers.md)
 - [Narrow API tokens](narrow-api-tokens.md)
+- [Checkpoints, and branches without rows](checkpoints.md)

@@ -9,6 +9,7 @@ import "./api/protocol.js";
 import "./api/older-clients.js";
 import "./api/sockets.js";
 import "./api/branches.js";
+import "./api/checkpoints.js";
 import "./api/expiry.js";
 import "./api/foreign-dumps.js";
 import "./api/turso-sql.js";

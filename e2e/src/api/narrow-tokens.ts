@@ -18,13 +18,19 @@ const OPENED: Record<string, string[]> = {
       (path) => `GET ${ORG}${path}`,
     ),
     ...["", "/{group}", "/{group}/usage"].map((path) => `GET ${ORG}/groups${path}`),
-    ...["", "/branches", "/configuration", "/usage"].map((path) => `GET ${DATABASE}${path}`),
+    ...["", "/branches", "/checkpoints", "/configuration", "/usage"].map(
+      (path) => `GET ${DATABASE}${path}`,
+    ),
     `GET ${ORG}/jobs`,
     `GET ${ORG}/jobs/{job}`,
   ],
   "db:create": [`POST ${ORG}/databases`, `POST ${DATABASE}/restore`],
   "db:delete": [`DELETE ${DATABASE}`],
-  "db:configure": [`PATCH ${DATABASE}/configuration`],
+  "db:configure": [
+    `PATCH ${DATABASE}/configuration`,
+    `POST ${DATABASE}/checkpoints`,
+    `DELETE ${DATABASE}/checkpoints/{checkpoint}`,
+  ],
   "db:mint-token": [
     `POST ${DATABASE}/auth/tokens`,
     ...["", "/{job}", "/{job}/results"].map((path) => `GET ${ORG}/jobs${path}`),
@@ -45,6 +51,7 @@ const PUBLIC = ["/health", "/ready", "/openapi.yaml", "/console", "/console/{fil
 
 /** A valid body for each route that needs one. */
 const BODIES: Record<string, object> = {
+  [`POST ${DATABASE}/checkpoints`]: { name: "mark" },
   [`POST ${DATABASE}/restore`]: { source: "own-a" },
   [`PATCH ${DATABASE}/configuration`]: { block_writes: true },
   [`POST ${ORG}/jobs/{job}/reduce`]: { sql: "SELECT * FROM results" },

@@ -1260,6 +1260,9 @@ paths:
                     name: { type: string }
                     value: { type: string, description: The same as name. }
                     timestamp: { type: string, format: date-time }
+                    checkpoint:
+                      { type: string, description: "In place of timestamp, one of the source's." }
+                    schema_only: { type: boolean, description: "The source's schema, and no rows." }
             example:
               name: shop-preview
               group: default
@@ -1306,6 +1309,94 @@ paths:
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/checkpoints:
+    post:
+      operationId: createCheckpoint
+      summary: Name its present commit, with no copy
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [name]
+              properties: { name: { type: string } }
+            example: { name: before-migration }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoint]
+                properties:
+                  checkpoint: { $ref: "#/components/schemas/Checkpoint" }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        "409": { $ref: "#/components/responses/Conflict" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: listCheckpoints
+      summary: List its checkpoints, oldest first
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoints]
+                properties:
+                  checkpoints: { type: array, items: { $ref: "#/components/schemas/Checkpoint" } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /v1/organizations/{org}/databases/{name}/checkpoints/{checkpoint}:
+    delete:
+      operationId: deleteCheckpoint
+      summary: Delete a checkpoint
+      tags: [Organization]
+      security: [{ api: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - {
+            name: checkpoint,
+            in: path,
+            required: true,
+            schema: { type: string },
+            example: before-migration,
+          }
+      responses:
+        "200":
+          description: Done.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [checkpoint]
+                properties:
+                  checkpoint: { type: string }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
   /v1/organizations/{org}/databases/{name}:
@@ -1513,6 +1604,8 @@ paths:
               properties:
                 source: { type: string, description: "By default, the database itself." }
                 timestamp: { type: string, format: date-time, description: "By default, now." }
+                checkpoint:
+                  { type: string, description: "In place of timestamp, one of the source's." }
             example: { source: shop }
       responses:
         "200":
@@ -2368,6 +2461,17 @@ components:
                       schema_delete,
                     ]
     Token: { type: object, required: [jwt], properties: { jwt: { type: string } } }
+    Checkpoint:
+      type: object
+      required: [name, created_at, storage_bytes]
+      properties:
+        name: { type: string }
+        created_at: { type: string, format: date-time }
+        storage_bytes:
+          {
+            type: integer,
+            description: "Its pages that neither history nor the next checkpoint has. They count in the database's storage_bytes.",
+          }
     Scopes:
       type: array
       description: read-only stands for read, and full-access for read and each scope of databases or of one group that fits the token's prefix.

@@ -35,6 +35,7 @@ import picocli.CommandLine.Parameters;
     })
 final class DbCommand {
   private static final String EXPIRATION = "Delete it after this long, such as 7d, or never.";
+  private static final String CHECKPOINT = "As it was at this checkpoint.";
   private static final String PUSHES = "Accept the pushes of @tursodatabase/sync.";
 
   @Command(name = "create", description = "Create a database, empty or as a branch of another.")
@@ -53,13 +54,19 @@ final class DbCommand {
               paramLabel = "TIME",
               description = "Branch it as it was at this RFC 3339 time.")
           @Nullable String time,
+      @Option(names = "--checkpoint", paramLabel = "NAME", description = CHECKPOINT)
+          @Nullable String checkpoint,
+      @Option(names = "--schema-only", description = "Take the source's schema, and no rows.")
+          boolean schemaOnly,
       @Option(names = "--expiration", paramLabel = "TIME", description = EXPIRATION)
           @Nullable String expiration,
       @Option(names = "--accept-pushes", description = PUSHES) boolean acceptPushes,
       @Mixin LimitOptions limits,
       @Mixin Target target)
       throws IOException {
-    checkArgument(time == null || source != null, "--at needs --from, the database to branch");
+    checkArgument(
+        source != null || (time == null && checkpoint == null && !schemaOnly),
+        "--at, --checkpoint and --schema-only need --from, the database to branch");
     ObjectNode body =
         ManagementClient.object()
             .put("name", name)
@@ -69,7 +76,13 @@ final class DbCommand {
       body.put("accept_pushes", true);
     }
     if (source != null) {
-      body.putObject("seed").put("type", "database").put("name", source).put("timestamp", time);
+      body.putObject("seed")
+          .put("type", "database")
+          .put("name", source)
+          .put("timestamp", time)
+          .put("checkpoint", checkpoint)
+          .put("schema_only", schemaOnly ? Boolean.TRUE : null)
+          .removeNulls();
     }
     JsonNode created =
         target.account().at("databases").idempotent(HttpMethod.POST, limits.addTo(body));
@@ -223,10 +236,19 @@ final class DbCommand {
           @Nullable String source,
       @Option(names = "--at", paramLabel = "TIME", description = "As it was at this RFC 3339 time.")
           @Nullable String time,
+      @Option(names = "--checkpoint", paramLabel = "NAME", description = CHECKPOINT)
+          @Nullable String checkpoint,
       @Mixin Target target)
       throws IOException {
-    checkArgument(time != null || source != null, "say what to restore, with --at, --from or both");
-    ObjectNode body = ManagementClient.object().put("source", source).put("timestamp", time);
+    checkArgument(
+        time != null || source != null || checkpoint != null,
+        "say what to restore, with --at, --checkpoint or --from");
+    ObjectNode body =
+        ManagementClient.object()
+            .put("source", source)
+            .put("timestamp", time)
+            .put("checkpoint", checkpoint)
+            .removeNulls();
     JsonNode answer =
         target.account().at("databases", name, "restore").within(Duration.ofHours(1)).post(body);
     target.print(answer, "Restored database " + name + ". Its history can undo that.");

@@ -14,6 +14,7 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,8 +63,13 @@ import picocli.CommandLine.UnmatchedArgumentException;
       CheckCommand.class,
     })
 public final class Main {
-  static final String EXAMPLES = "%nExamples:%n";
+  public static final String EXAMPLES = "%nExamples:%n";
   static final String OUTCOME_UNKNOWN = "\nThe outcome is unknown: it may have been applied.";
+
+  /** A subpackage's commands. They use this package, which therefore cannot name them. */
+  public interface MoreCommands {
+    void addTo(CommandLine root);
+  }
 
   /** The version in the jar's manifest. */
   static final class Version implements CommandLine.IVersionProvider {
@@ -101,7 +107,9 @@ public final class Main {
   }
 
   static CommandLine commandLine() {
-    CommandLine root = configure(new CommandLine(new Main()));
+    CommandLine root = new CommandLine(new Main());
+    ServiceLoader.load(MoreCommands.class).forEach(more -> more.addTo(root));
+    configure(root);
     // SQL may start with a comment. The command refuses the options that this lets through.
     requireNonNull(root.getSubcommands().get("shell")).setUnmatchedOptionsArePositionalParams(true);
     return root;

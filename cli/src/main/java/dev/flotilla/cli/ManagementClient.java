@@ -18,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  * The management calls below one path, with one token. Each blocks, and gives the answer as it
  * came, which is what {@code --json} prints. A failure throws {@link Reply.FailedException}.
  */
-record ManagementClient(EdgeClient edge, String path, String token) {
+public record ManagementClient(EdgeClient edge, String path, String token) {
   private static final int ATTEMPTS = 3;
   private static final int MAX_PAGE = 200;
 
-  static ObjectNode object() {
+  public static ObjectNode object() {
     return JsonNodeFactory.instance.objectNode();
   }
 
   /** The calls below more parts of the path, which are escaped here. */
-  ManagementClient at(String... parts) {
+  public ManagementClient at(String... parts) {
     StringBuilder longer = new StringBuilder(path);
     for (String part : parts) {
       longer.append('/').append(EdgeClient.segment(part));
@@ -47,7 +47,7 @@ record ManagementClient(EdgeClient edge, String path, String token) {
     return new ManagementClient(new EdgeClient(edge.http(), edge.url(), timeout), path, token);
   }
 
-  JsonNode get() {
+  public JsonNode get() {
     return send(HttpMethod.GET, Map.of(), null).value();
   }
 
@@ -66,7 +66,7 @@ record ManagementClient(EdgeClient edge, String path, String token) {
     return page.set(field, items);
   }
 
-  JsonNode post(JsonNode body) {
+  public JsonNode post(JsonNode body) {
     return send(HttpMethod.POST, Map.of(), body).value();
   }
 
@@ -78,7 +78,7 @@ record ManagementClient(EdgeClient edge, String path, String token) {
     return send(HttpMethod.PATCH, Map.of(), body).value();
   }
 
-  JsonNode delete() {
+  public JsonNode delete() {
     return send(HttpMethod.DELETE, Map.of(), null).value();
   }
 

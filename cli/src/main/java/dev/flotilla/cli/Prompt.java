@@ -7,7 +7,7 @@ import java.util.Optional;
 import picocli.CommandLine.Option;
 
 /** Asks before something that cannot be undone, unless its option says not to. */
-final class Prompt {
+public final class Prompt {
   @Option(
       names = {"-y", "--yes"},
       description = "Don't ask first.")
@@ -18,7 +18,7 @@ final class Prompt {
   }
 
   /** Throws unless the option is given, or a person at a terminal types {@code word}. */
-  void confirm(String warning, String word) {
+  public void confirm(String warning, String word) {
     if (yes) {
       return;
     }

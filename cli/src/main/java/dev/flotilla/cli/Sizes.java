@@ -10,7 +10,7 @@ import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
 /** Numbers of bytes as people write them: 4096, 500MB or 1.5GiB. */
-final class Sizes implements ITypeConverter<Long> {
+public final class Sizes implements ITypeConverter<Long> {
   private static final String NONE = "none";
 
   @Override
@@ -38,7 +38,7 @@ final class Sizes implements ITypeConverter<Long> {
     return bytes.isNumber() ? format(bytes.asLong()) : NONE;
   }
 
-  static String format(long bytes) {
+  public static String format(long bytes) {
     int power = 0;
     double scaled = (double) bytes;
     for (; scaled >= 1000 && power < PREFIXES.length(); power++) {

@@ -8,7 +8,7 @@ import java.util.Locale;
 import org.jline.utils.WCWidth;
 
 /** Text in aligned columns. Cells may hold strangers' data, so control characters are escaped. */
-final class Table {
+public final class Table {
   private static final String GAP = "  ";
 
   /** One long value does not pad every other row to its width. */
@@ -21,7 +21,7 @@ final class Table {
     return String.join(", ", names.valueStream().map(JsonNode::asText).toList());
   }
 
-  Table row(Object... cells) {
+  public Table row(Object... cells) {
     return addRow(Arrays.stream(cells).map(String::valueOf).toList());
   }
 

@@ -27,7 +27,7 @@ import picocli.CommandLine.Option;
  * The options that say which fleet and organization a command acts on, and the clients that follow
  * from them. A local cluster's folder stands in for the URL and the tokens.
  */
-final class Target {
+public final class Target {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(5);
 
@@ -82,7 +82,7 @@ final class Target {
   }
 
   /** Prints the API's answer with {@code --json}, and otherwise the text for people. */
-  void print(JsonNode answer, Object text) {
+  public void print(JsonNode answer, Object text) {
     System.out.println(json ? answer.toPrettyString() : text);
   }
 
@@ -134,7 +134,7 @@ final class Target {
   }
 
   /** The calls below {@code /v1/organizations/{org}}. */
-  ManagementClient account() throws IOException {
+  public ManagementClient account() throws IOException {
     return new ManagementClient(edge(), "/v1/organizations", organization().token())
         .at(organization().slug());
   }

@@ -20,10 +20,10 @@ import java.util.function.LongFunction;
 /**
  * One bounded pass over the layers that deletes and expired history have queued for a visit.
  *
- * <p>A layer keeps what is above its floor, what makes up the floor, and the pages of each revision
- * that a branch left from, as far as the branch or its descendants still read them. Floors only
- * rise and no branch starts below one, so what is garbage in one snapshot of the store is garbage
- * for good.
+ * <p>A layer keeps what is above its floor, what makes up the floor and its checkpoints, and the
+ * pages of each revision that a branch left from, as far as the branch or its descendants still
+ * read them. Floors only rise, no checkpoint is made below one, and a branch starts there only at a
+ * checkpoint. So what is garbage in one snapshot of the store is garbage for good.
  */
 public final class GarbageFinder {
   /** The keys that one pass removes or looks at. Applying the result takes about a millisecond. */
@@ -91,16 +91,20 @@ public final class GarbageFinder {
 
   /** False if the pass filled up first. */
   private boolean visit(long layer) {
-    Optional<Revision> floor = liveVolumes.apply(layer).map(Volume::getFloor);
+    Optional<Volume> volume = liveVolumes.apply(layer);
+    Optional<Revision> floor = volume.map(Volume::getFloor);
     if (floor.isEmpty()) {
       belongings.apply(layer).forEach(this::removeAll);
     }
     Ancestry ancestry = lineage.ancestryOf(layer);
     long family = ancestry == null ? layer : ancestry.getLayersList().getLast();
     long newest = floor.map(Revision::getVersion).orElse(Long.MAX_VALUE);
-    // A live layer counts as its own first fork, at its floor.
+    // A live layer counts as its own fork, at its floor and at each checkpoint below that.
     List<Fork> needed = new ArrayList<>();
-    floor.ifPresent(at -> needed.add(new Fork(layer, at)));
+    volume
+        .map(VolumeCheckpoints::bases)
+        .orElse(List.of())
+        .forEach(at -> needed.add(new Fork(layer, at)));
     needed.addAll(lineage.forks(layer));
     needed.removeIf(fork -> fork.at().getVersion() > newest);
     needed.sort(comparingLong(fork -> -fork.at().getVersion()));

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * Fills one parcel of a copy of a database with all of its history, for another shard.
  *
  * <p>The copy stands alone: it starts with an image of each page of the floor, whichever ancestor
- * wrote it. The layer's own records above the floor follow as they are, with their versions. The
- * floor must not rise while a copy is made.
+ * wrote it, and of each other form that the page has in an older checkpoint. The layer's own
+ * records above the floor follow as they are, with their versions. The floor must not rise while a
+ * copy is made, nor a checkpoint below it go.
  */
 public final class LayerCopy {
   /** With its last item, a parcel fits in one log entry. */
@@ -39,6 +40,8 @@ public final class LayerCopy {
   private final PageReader reader;
   private final History history;
   private final Revision floor;
+  private final List<Revision> bases;
+  private final int basePages;
   private final Parcel.Builder parcel;
   private final Progress.Builder at;
 
@@ -51,6 +54,8 @@ public final class LayerCopy {
     this.reader = reader;
     this.history = new History(store, keys, reader.layer(), volume);
     this.floor = volume.getFloor();
+    this.bases = VolumeCheckpoints.bases(volume);
+    this.basePages = bases.stream().mapToInt(Revision::getPageCount).max().orElseThrow();
     this.parcel = parcel;
     this.at = parcel.getNextBuilder();
   }
@@ -109,12 +114,8 @@ public final class LayerCopy {
         page != NO_PAGE;
         page = pageFrom(page + 1, changed)) {
       at.setPage(page);
-      if (!hasRoom() || !packRecords(page)) {
+      if (!hasRoom() || !packRecords(page) || (isInBase(page) && !packImages(page))) {
         return false;
-      }
-      if (isInBase(page)) {
-        byte[] bytes = reader.read(page, floor.getVersion()).bytes();
-        pack(page, floor.getVersion(), PageCodec.image(page, bytes));
       }
       at.clearKey();
       room -= ITEM_COST;
@@ -153,6 +154,9 @@ public final class LayerCopy {
   }
 
   private boolean packRecords(int page) {
+    if (resumedVersion() <= after().getVersion()) {
+      return true;
+    }
     try (View.Scan scan = resume(recordKey(page, at.getThrough()), recordKey(page, after()))) {
       while (scan.next()) {
         if (!hasRoom()) {
@@ -166,6 +170,34 @@ public final class LayerCopy {
       }
     }
     return true;
+  }
+
+  /** Bases that share a page get one image of it, at the oldest of their versions. */
+  private boolean packImages(int page) {
+    long resumed = resumedVersion();
+    for (int i = 0; i < bases.size(); i++) {
+      Revision base = bases.get(i);
+      if (base.getVersion() > resumed || page > base.getPageCount()) {
+        continue;
+      }
+      if (i > 0 && !hasRoom()) {
+        at.setKey(ByteString.copyFrom(recordKey(page, base)));
+        return false;
+      }
+      Page image = reader.read(page, base.getVersion());
+      while (i + 1 < bases.size() && bases.get(i + 1).getVersion() >= image.version()) {
+        i++;
+      }
+      pack(page, bases.get(i).getVersion(), PageCodec.image(page, image.bytes()));
+    }
+    return true;
+  }
+
+  /** The newest version of the present page that is still to be packed. */
+  private long resumedVersion() {
+    return at.getKey().isEmpty()
+        ? Long.MAX_VALUE
+        : PageKeys.versionOfRecord(at.getKey().toByteArray());
   }
 
   private void pack(int page, long version, byte[] record) {
@@ -194,7 +226,7 @@ public final class LayerCopy {
   }
 
   private boolean isInBase(int page) {
-    return !at.hasAfter() && page <= floor.getPageCount();
+    return !at.hasAfter() && page <= basePages;
   }
 
   private Revision after() {

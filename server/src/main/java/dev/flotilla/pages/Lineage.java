@@ -25,10 +25,12 @@ final class Lineage {
   /** A branch, and the revision of its source that it left from. */
   record Fork(long branch, Revision at) {}
 
-  private record Live(PageReader reader, Revision floor) {
-    /** A later revision, or a later branch, rests on no older record than the floor does. */
+  private record Live(PageReader reader, List<Revision> bases) {
+    /** A later revision, or a later branch, rests on no older record than one of these does. */
     boolean reads(long ancestor, int page) {
-      return page <= floor.getPageCount() && reader.restsOn(ancestor, page, floor.getVersion());
+      return bases.stream()
+          .anyMatch(base ->
+              page <= base.getPageCount() && reader.restsOn(ancestor, page, base.getVersion()));
     }
   }
 
@@ -119,7 +121,7 @@ final class Lineage {
   private Optional<Live> open(long layer) {
     return liveVolumes
         .apply(layer)
-        .map(volume -> new Live(volumes.reader(layer, volume), volume.getFloor()));
+        .map(volume -> new Live(volumes.reader(layer, volume), VolumeCheckpoints.bases(volume)));
   }
 
   private boolean hasPages(long family, long layer) {

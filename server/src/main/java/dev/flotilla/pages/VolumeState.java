@@ -1,6 +1,7 @@
 package dev.flotilla.pages;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.ClockDoubt;
 import dev.flotilla.wire.pages.ClockJump;
 import dev.flotilla.wire.pages.DateMark;
@@ -36,6 +37,7 @@ public final class VolumeState {
   private final List<SlowSpell> slowSpells;
   private final List<DateMark> dateMarks;
   private final List<ClockDoubt> clockDoubts;
+  private final List<Checkpoint> checkpoints;
   private int deleteCeiling;
   private int stagedParts;
   private long stagedHistoryBytes;
@@ -59,6 +61,7 @@ public final class VolumeState {
     this.slowSpells = volume.getSlowSpellsList();
     this.dateMarks = volume.getDateMarksList();
     this.clockDoubts = volume.getClockDoubtsList();
+    this.checkpoints = volume.getCheckpointsList();
     this.deleteCeiling = volume.getDeleteCeiling();
     this.stagedParts = volume.getStagedParts();
     this.stagedHistoryBytes = volume.getStagedHistoryBytes();
@@ -76,6 +79,7 @@ public final class VolumeState {
             .addAllSlowSpells(slowSpells)
             .addAllDateMarks(dateMarks)
             .addAllClockDoubts(clockDoubts)
+            .addAllCheckpoints(checkpoints)
             .setDeleteCeiling(deleteCeiling)
             .setStagedParts(stagedParts)
             .setStagedHistoryBytes(stagedHistoryBytes)
@@ -83,6 +87,7 @@ public final class VolumeState {
     return (clockJump == null ? volume : volume.setClockJump(clockJump)).build();
   }
 
+  /** The head's alone, without what checkpoints keep. */
   public long storageBytes() {
     return (long) pagesInUse * Page.BYTES;
   }

@@ -9,6 +9,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.View;
 import dev.flotilla.wire.pages.Ancestry;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.Garbage;
 import dev.flotilla.wire.pages.KeyRange;
 import dev.flotilla.wire.pages.Revision;
@@ -97,10 +98,17 @@ public final class Volumes {
         && revision.getVersion() <= volume.getHead().getVersion();
   }
 
+  /**
+   * The same, or else whether a checkpoint keeps it. The revisions after such a one may be gone.
+   */
+  public static boolean canRead(Volume volume, Revision revision) {
+    return keeps(volume, revision) || VolumeCheckpoints.keeping(volume, revision).isPresent();
+  }
+
   /** Starts {@code layer} from a revision of its source. */
   public Volume branch(
       long layer, long source, Volume of, Revision at, long nowMillis, Batch batch) {
-    checkState(keeps(of, at), "a branch starts outside its source's history");
+    checkState(canRead(of, at), "a branch starts outside its source's history");
     Ancestry ancestry =
         Ancestry.newBuilder()
             .addLayers(source)
@@ -179,6 +187,17 @@ public final class Volumes {
     }
     visitLater(index, layer, batch);
     return volume.toBuilder().setFloor(floor).build();
+  }
+
+  /** Gives up a checkpoint of the volume, and the pages that only it keeps. */
+  public Volume removeCheckpoint(
+      long index, long layer, Volume volume, Checkpoint checkpoint, Batch batch) {
+    if (VolumeCheckpoints.isBelowFloor(volume, checkpoint)) {
+      visitLater(index, layer, batch);
+    }
+    return volume.toBuilder()
+        .removeCheckpoints(volume.getCheckpointsList().indexOf(checkpoint))
+        .build();
   }
 
   /** Gives up a deleted database's pages, but for those that its branches see. */

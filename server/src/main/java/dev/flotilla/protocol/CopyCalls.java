@@ -4,6 +4,8 @@ import com.google.protobuf.Empty;
 import dev.flotilla.transport.Method;
 import dev.flotilla.transport.Method.Lane;
 import dev.flotilla.wire.catalog.Seed;
+import dev.flotilla.wire.copy.CheckpointCall;
+import dev.flotilla.wire.copy.CheckpointList;
 import dev.flotilla.wire.copy.CopyTemplate;
 import dev.flotilla.wire.copy.LeaseSnapshot;
 import dev.flotilla.wire.copy.Pages;
@@ -12,6 +14,7 @@ import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;
+import dev.flotilla.wire.pages.Checkpoint;
 import java.time.Duration;
 
 /** What a data shard's leader serves for branches, exports and imports. */
@@ -63,6 +66,21 @@ public final class CopyCalls {
    */
   public static final Method<LeaseSnapshot, Empty> LEASE =
       new Method<>(355, "copy.lease", Lane.REQUEST, LeaseSnapshot.parser(), Empty.parser());
+
+  /** Names the latest commit. A repeat with the same id changes nothing. It needs level 6. */
+  public static final Method<CheckpointCall, Checkpoint> ADD_CHECKPOINT =
+      new Method<>(
+          356, "copy.add_checkpoint", Lane.REQUEST, CheckpointCall.parser(), Checkpoint.parser());
+
+  /** Answers once the database has no checkpoint with this id. It needs level 6. */
+  public static final Method<CheckpointCall, Empty> REMOVE_CHECKPOINT =
+      new Method<>(
+          357, "copy.remove_checkpoint", Lane.REQUEST, CheckpointCall.parser(), Empty.parser());
+
+  /** It needs level 6. */
+  public static final Method<CheckpointCall, CheckpointList> CHECKPOINTS =
+      new Method<>(
+          358, "copy.checkpoints", Lane.REQUEST, CheckpointCall.parser(), CheckpointList.parser());
 
   private CopyCalls() {}
 }

@@ -9,11 +9,16 @@ import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.move.Parcel;
+import dev.flotilla.wire.move.Progress;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
@@ -39,6 +44,7 @@ class VolumesTest {
   private static final class Model {
     final long layer;
     final TreeMap<Long, List<byte[]>> filesByTime = new TreeMap<>();
+    final Map<Checkpoint, List<byte[]>> checkpoints = new LinkedHashMap<>();
     Volume volume;
 
     Model(long layer, Volume volume, List<byte[]> file) {
@@ -72,6 +78,72 @@ class VolumesTest {
     List.copyOf(live.values()).forEach(this::delete);
     collect();
     assertThat(keyCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void everyCheckpointReadsBackThroughExpiryBranchesAndCopies(long seed) {
+    random = new Random(seed);
+    for (int step = 0; step < 1500; step++) {
+      Model model = live.isEmpty() ? create() : pick(List.copyOf(live.values()));
+      List<Checkpoint> named = List.copyOf(model.checkpoints.keySet());
+      switch (random.nextInt(named.isEmpty() ? 37 : 40)) {
+        case 0 -> branch(model, now);
+        case 1, 2 -> delete(model);
+        case 3, 4, 5, 6 -> expire(model, pick(List.copyOf(model.filesByTime.keySet())));
+        case 7, 8, 9 -> collect();
+        case 10, 11, 12, 13 -> commit(model, random.nextInt(1, 9), /* abandon= */ false);
+        case 14 -> live.values().forEach(this::verify);
+        case 15, 16, 17, 18 -> addCheckpoint(model);
+        case 19 -> move(model);
+        case 37 -> branch(model, pick(named));
+        case 38, 39 -> removeCheckpoint(model, pick(named));
+        default -> commit(model, Math.max(1, model.volume.getHead().getPageCount()), false);
+      }
+    }
+    collect();
+    live.values().forEach(this::verify);
+
+    List.copyOf(live.values()).forEach(this::delete);
+    collect();
+    assertThat(keyCount()).isZero();
+  }
+
+  @Test
+  void aCopyOfManyCheckpointsHasEachFormOfAPageOnceInParcelsOfTheUsualSize() {
+    Model model = create();
+    commit(model, 500, false);
+    for (int i = 0; i < VolumeCheckpoints.MOST; i++) {
+      addCheckpoint(model);
+      commit(model, 500, false);
+    }
+    expire(model, now);
+    int forms =
+        500
+            + VolumeCheckpoints.unmeasured(model.volume).stream()
+                .mapToInt(
+                    it -> it.measure(volumes.reader(model.layer, model.volume)).getKeptPages())
+                .sum();
+
+    List<Parcel> parcels = move(model);
+    live.values().forEach(this::verify);
+    assertThat(parcels)
+        .hasSizeGreaterThan(1)
+        .allMatch(it -> it.getSerializedSize() < LayerCopy.PARCEL_BYTES + 2 * Page.BYTES);
+    assertThat(parcels.stream().mapToInt(Parcel::getRecordsCount).sum()).isEqualTo(forms);
+  }
+
+  @Test
+  void aCheckpointThatIsRemovedLetsItsPagesGo() {
+    Model model = create();
+    commit(model, 1_000, false);
+    addCheckpoint(model);
+    empty(model);
+    assertThat(keyCount()).isGreaterThan(1_000);
+
+    removeCheckpoint(model, model.volume.getCheckpoints(0));
+    collect();
+    assertThat(keyCount()).isLessThan(20);
   }
 
   @Test
@@ -226,6 +298,55 @@ class VolumesTest {
     return live.get(now);
   }
 
+  private void branch(Model source, Checkpoint checkpoint) {
+    now++;
+    Revision at = checkpoint.getRevision();
+    Volume volume =
+        write(batch -> volumes.branch(now, source.layer, source.volume, at, now, batch));
+    live.put(now, new Model(now, volume, source.checkpoints.get(checkpoint)));
+  }
+
+  private void addCheckpoint(Model model) {
+    Checkpoint made =
+        Checkpoint.newBuilder().setId(++now).setRevision(model.volume.getHead()).build();
+    model.volume = model.volume.toBuilder().addCheckpoints(made).build();
+    model.checkpoints.put(made, model.filesByTime.lastEntry().getValue());
+  }
+
+  private void removeCheckpoint(Model model, Checkpoint checkpoint) {
+    model.volume =
+        write(
+            batch -> volumes.removeCheckpoint(++now, model.layer, model.volume, checkpoint, batch));
+    model.checkpoints.remove(checkpoint);
+  }
+
+  /** Copies it to a new layer, as a move does, and deletes the old one. */
+  private List<Parcel> move(Model model) {
+    long layer = ++now;
+    List<Parcel> parcels = new ArrayList<>();
+    Progress next = Progress.newBuilder().setThrough(model.volume.getHead()).build();
+    for (boolean isWhole = false; !isWhole; ) {
+      Parcel.Builder parcel = Parcel.newBuilder().setNext(next);
+      PageReader reader = volumes.reader(model.layer, model.volume);
+      LayerCopy copy = new LayerCopy(store, SHARD, reader, model.volume, parcel);
+      isWhole = copy.packPages(null);
+      assertThat(!isWhole || copy.packHistory()).isTrue();
+      next = parcel.getNext();
+      parcels.add(parcel.build());
+      Batch batch = new Batch();
+      LayerCopy.unpack(SHARD, layer, parcel.build(), batch);
+      store.write(batch);
+    }
+    Model moved =
+        new Model(layer, model.volume.toBuilder().clearIsBranch().clearRecent().build(), List.of());
+    moved.filesByTime.clear();
+    moved.filesByTime.putAll(model.filesByTime);
+    moved.checkpoints.putAll(model.checkpoints);
+    live.put(layer, moved);
+    delete(model);
+    return parcels;
+  }
+
   private void commit(Model model, int pageCount, boolean abandon) {
     Revision head = model.volume.getHead();
     Revision next =
@@ -313,6 +434,9 @@ class VolumesTest {
 
   private void verify(Model model) {
     PageReader reader = volumes.reader(model.layer, model.volume);
+    model.checkpoints.forEach((checkpoint, file) ->
+        assertThat(Stream.of(reader.readAll(checkpoint.getRevision())).map(Page::bytes))
+            .containsExactlyElementsOf(file));
     model.filesByTime.forEach((time, file) -> {
       Revision revision = volumes.history(model.layer, model.volume).at(time).orElseThrow();
       assertThat(Stream.of(reader.readAll(revision)).map(page -> ByteBuffer.wrap(page.bytes())))

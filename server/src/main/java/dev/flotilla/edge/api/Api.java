@@ -7,6 +7,7 @@ import dev.flotilla.edge.api.hrana.KnownEndpoints;
 import dev.flotilla.edge.api.rest.AccountApi;
 import dev.flotilla.edge.api.rest.ApiTokenApi;
 import dev.flotilla.edge.api.rest.CacheApi;
+import dev.flotilla.edge.api.rest.CheckpointApi;
 import dev.flotilla.edge.api.rest.DatabaseApi;
 import dev.flotilla.edge.api.rest.JobApi;
 import dev.flotilla.edge.api.rest.MintApi;
@@ -51,6 +52,7 @@ public final class Api {
     new CacheApi(edge, known::clear).addTo(routes);
     new AccountApi(edge.management()).addTo(routes);
     new UsageApi(edge.management()).addTo(routes);
+    new CheckpointApi(edge.management()).addTo(routes);
     new MintApi(context, edge.management()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new JobApi(context, edge.management(), edge.shards(), edge.budget()).addTo(routes);

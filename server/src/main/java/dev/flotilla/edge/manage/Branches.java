@@ -23,9 +23,8 @@ import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.function.Supplier;
 
 /** Turns the source of a branch into the seed that it is born from. */
@@ -41,7 +40,7 @@ final class Branches {
 
   private static final int TRACKED_SOURCES = 1_000;
 
-  private record Wanted(DatabaseName source, Optional<Instant> at, Grant grant) {}
+  private record Wanted(DatabaseName source, NewDatabase.Source content, Grant grant) {}
 
   /**
    * Branches share a snapshot that is taken after they ask, so a template's leader hears of few of
@@ -91,7 +90,7 @@ final class Branches {
       Wanted wanted =
           new Wanted(
               new DatabaseName(create.getAccount(), source.name()),
-              source.at(),
+              source,
               account.grant().build());
       this.attempt =
           new Attempt(
@@ -112,22 +111,30 @@ final class Branches {
 
     CompletableFuture<Seed> seed() {
       return inTime(
-          snapshot.thenApply(taken -> {
+          snapshot.thenCompose(taken -> {
             create.setSourceGroup(taken.getGroup());
-            return templates.choose(attempt.wanted().source(), group(), taken);
+            return taken.getSchemaOnly()
+                ? copiedTo(taken.getRoute().getShard())
+                : completedFuture(templates.choose(attempt.wanted().source(), group(), taken));
           }),
-          () -> Code.UNAVAILABLE.because("the source, " + sourceName() + ", is out of reach"));
+          () ->
+              snapshot.state() == Future.State.SUCCESS
+                  ? stillCopying()
+                  : Code.UNAVAILABLE.because("the source, " + sourceName() + ", is out of reach"));
     }
 
     /** For a group that is pinned away from the first seed. The copy goes on if time runs out. */
     CompletableFuture<Seed> seedInstead(Seed refused, int shard) {
-      return inTime(
-          templates
-              .instead(refused, attempt.wanted().source(), group(), snapshot.join(), shard)
-              .exceptionally(thrown -> {
-                throw copyFailed(Failure.of(thrown));
-              }),
-          this::stillCopying);
+      templates.forget(refused, attempt.wanted().source(), group(), snapshot.join());
+      return inTime(copiedTo(shard), this::stillCopying);
+    }
+
+    private CompletableFuture<Seed> copiedTo(int shard) {
+      return templates
+          .required(attempt.wanted().source(), group(), snapshot.join(), shard)
+          .exceptionally(thrown -> {
+            throw copyFailed(Failure.of(thrown));
+          });
     }
 
     /** A snapshot that has expired is no verdict on the call: a repeat takes another. */
@@ -138,8 +145,7 @@ final class Branches {
     }
 
     private Failure stillCopying() {
-      String state =
-          sourceName() + " is still being copied to the group's location; repeat the call";
+      String state = sourceName() + " is still being copied; repeat the call";
       if (attempt.idempotencyKey().isEmpty()) {
         return Code.UNAVAILABLE.because(
             state + ", with an Idempotency-Key or a timestamp if the source is being written to");
@@ -169,11 +175,17 @@ final class Branches {
   }
 
   private CompletableFuture<Snapshot> take(Wanted wanted) {
-    TakeSnapshot.Builder request = TakeSnapshot.newBuilder().setGrant(wanted.grant());
-    wanted.at().ifPresent(time -> request.setAtMillis(time.toEpochMilli()));
-    return locator.call(
-        wanted.source(),
-        route ->
-            reads.fromShard(route.getShard(), CopyCalls.SNAPSHOT, request.setRoute(route).build()));
+    TakeSnapshot.Builder request = wanted.content().request(wanted.grant());
+    return locator
+        .call(
+            wanted.source(),
+            route ->
+                reads.fromShard(
+                    route.getShard(), CopyCalls.SNAPSHOT, request.setRoute(route).build()))
+        .thenApply(taken ->
+            taken.toBuilder()
+                .setSchemaOnly(
+                    wanted.content().schemaOnly() && taken.getRevision().getPageCount() > 0)
+                .build());
   }
 }

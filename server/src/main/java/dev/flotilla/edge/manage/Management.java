@@ -29,6 +29,7 @@ public final class Management {
   private final Groups groups;
   private final Databases databases;
   private final RestoreCalls restores;
+  private final CheckpointCalls checkpoints;
   private final Fleet fleet;
   private final RegionRestores regionRestores;
   private final Finder finder;
@@ -56,6 +57,7 @@ public final class Management {
     this.apiTokens = new ApiTokenRegistry(context.loop(), sequencer, accounts, tokens, cache);
     this.groups = new Groups(sequencer, reads, tokens, fleet, cache);
     this.restores = new RestoreCalls(context, reads, locator);
+    this.checkpoints = new CheckpointCalls(context, reads, locator);
     this.databases =
         new Databases(
             context,
@@ -94,7 +96,7 @@ public final class Management {
   public void checkLevel(int needed, String field) {
     if (level.get() < needed) {
       throw Code.BAD_REQUEST.because(
-          field + " can be set once the operator has run `flotilla fleet upgrade --finalize`");
+          field + " can be used once the operator has run `flotilla fleet upgrade --finalize`");
     }
   }
 
@@ -112,6 +114,10 @@ public final class Management {
 
   public RestoreCalls restores() {
     return restores;
+  }
+
+  public CheckpointCalls checkpoints() {
+    return checkpoints;
   }
 
   public Accounts accounts() {

@@ -2,6 +2,8 @@ package dev.flotilla.edge.manage;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
+import dev.flotilla.wire.copy.TakeSnapshot;
+import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
@@ -23,14 +25,34 @@ public record NewDatabase(
     Optional<Source> source,
     Duration lifetime) {
 
-  /** The database to branch, as it is now or as it was at a time. */
-  public record Source(String name, Optional<Instant> at) {
+  /** A database's content: as it is now, or as it was at a time or a checkpoint. */
+  public record Source(
+      String name, Optional<Instant> at, Optional<String> checkpoint, boolean schemaOnly) {
     private static final Instant LATEST = Instant.parse("9999-12-31T23:59:59Z");
 
     public Source {
       if (at.filter(time -> time.isBefore(Instant.EPOCH) || time.isAfter(LATEST)).isPresent()) {
         throw Code.BAD_REQUEST.because("timestamp must be in the years 1970 to 9999");
       }
+      if (at.isPresent() && checkpoint.isPresent()) {
+        throw Code.BAD_REQUEST.because("give \"timestamp\" or \"checkpoint\", and not both");
+      }
+      checkpoint.ifPresent(CheckpointCalls::checkName);
+    }
+
+    public Source(String name, Optional<Instant> at) {
+      this(name, at, Optional.empty(), /* schemaOnly= */ false);
+    }
+
+    /** It lacks the route. */
+    TakeSnapshot.Builder request(Grant grant) {
+      TakeSnapshot.Builder take =
+          TakeSnapshot.newBuilder()
+              .setGrant(grant)
+              .setCheckpoint(checkpoint.orElse(""))
+              .setRunsSql(schemaOnly);
+      at.ifPresent(time -> take.setAtMillis(time.toEpochMilli()));
+      return take;
     }
   }
 }

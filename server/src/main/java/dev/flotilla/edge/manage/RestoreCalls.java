@@ -96,8 +96,7 @@ public final class RestoreCalls {
       Claims.Api account, String name, NewDatabase.Source from, Requester requester) {
     DatabaseName target = new DatabaseName(account.account(), name);
     Grant grant = account.grant().setApiToken(account.isTenant()).build();
-    TakeSnapshot.Builder take = TakeSnapshot.newBuilder().setGrant(grant);
-    from.at().ifPresent(time -> take.setAtMillis(time.toEpochMilli()));
+    TakeSnapshot.Builder take = from.request(grant);
     return locator
         .call(
             new DatabaseName(account.account(), from.name()),

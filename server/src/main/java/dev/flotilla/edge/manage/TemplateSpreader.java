@@ -13,6 +13,7 @@ import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
@@ -47,7 +48,7 @@ final class TemplateSpreader {
   private static final Duration RENEW = Duration.ofSeconds(20);
 
   /** A shard that has lost commits gives their versions out again, but at later times. */
-  private record Key(String id, long version, long timeMillis, String group) {}
+  private record Key(String id, long version, long timeMillis, boolean schemaOnly, String group) {}
 
   private record Copy(Seed seed, long madeAtNanos) {}
 
@@ -60,7 +61,7 @@ final class TemplateSpreader {
     boolean spreading;
     int turn;
 
-    /** The copy that branches wait for, since their group forbids the source's shard. */
+    /** The copy that branches wait for, since they cannot be born beside their source. */
     CompletableFuture<?> required = completedFuture(null);
 
     Template(DatabaseName source, long nowNanos) {
@@ -101,14 +102,16 @@ final class TemplateSpreader {
     return next(template, snapshot);
   }
 
-  /**
-   * A seed on a shard that the group allows, such as {@code shard}, in place of one that it
-   * refused.
-   */
-  CompletableFuture<Seed> instead(
-      Seed refused, DatabaseName source, String group, Snapshot snapshot, int shard) {
+  /** Gives out no more a seed whose shard the group does not allow. */
+  void forget(Seed refused, DatabaseName source, String group, Snapshot snapshot) {
+    template(source, group, snapshot).copies.remove(refused.getShard());
+  }
+
+  /** A seed in a copy, which is made on {@code shard} if there is none. */
+  CompletableFuture<Seed> required(
+      DatabaseName source, String group, Snapshot snapshot, int shard) {
     Template template = template(source, group, snapshot);
-    template.copies.remove(refused.getShard());
+    dropLapsed(template);
     if (template.copies.isEmpty() && template.required.isDone()) {
       template.required = copy(template, snapshot, shard);
     }
@@ -123,18 +126,26 @@ final class TemplateSpreader {
             snapshot.getRoute().getId(),
             snapshot.getRevision().getVersion(),
             snapshot.getRevision().getTimeMillis(),
+            snapshot.getSchemaOnly(),
             group);
     return requireNonNull(templates.get(key, _ -> new Template(source, context.loop().nanoTime())));
   }
 
   private Seed next(Template template, Snapshot snapshot) {
-    long now = context.loop().nanoTime();
-    template.copies.values().removeIf(copy -> now - copy.madeAtNanos() > USABLE.toNanos());
+    dropLapsed(template);
     if (template.copies.isEmpty()) {
+      if (snapshot.getSchemaOnly()) {
+        throw Code.UNAVAILABLE.because("the copy of the source's schema has lapsed");
+      }
       return besideSource(snapshot);
     }
     int position = Math.floorMod(template.turn++, template.copies.size());
     return List.copyOf(template.copies.values()).get(position).seed();
+  }
+
+  private void dropLapsed(Template template) {
+    long now = context.loop().nanoTime();
+    template.copies.values().removeIf(copy -> now - copy.madeAtNanos() > USABLE.toNanos());
   }
 
   private void spread(Template template, Snapshot snapshot, CompletableFuture<Group> group) {
@@ -188,7 +199,7 @@ final class TemplateSpreader {
   private CompletableFuture<Seed> copy(long account, Snapshot snapshot, int shard) {
     CopyTemplate request =
         CopyTemplate.newBuilder().setShard(shard).setAccount(account).setSnapshot(snapshot).build();
-    return shard == snapshot.getRoute().getShard()
+    return shard == snapshot.getRoute().getShard() && !snapshot.getSchemaOnly()
         ? completedFuture(besideSource(snapshot))
         : reads.fromShardOnce(shard, CopyCalls.TEMPLATE, request, COPY_TIMEOUT);
   }

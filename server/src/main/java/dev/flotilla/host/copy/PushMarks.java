@@ -8,19 +8,12 @@ import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.pipeline.Push;
-import dev.flotilla.sql.sandbox.AddedFunctions;
 import dev.flotilla.sql.schema.BTreeReader;
-import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.FunctionLibrary;
-import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
-import dev.flotilla.sqlite.Supervisor;
-import dev.flotilla.sqlite.VfsFile;
 import dev.flotilla.sqlite.WriterMark;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
@@ -37,8 +30,6 @@ import java.util.function.Consumer;
  * <p>It blocks, on a thread for SQL.
  */
 public final class PushMarks {
-  /** For SQLite, and for the pages that it changes. That is room for some 200,000 replicas. */
-  private static final long MAX_BYTES = 64 << 20;
 
   private static final int STATEMENT_CHARS = 64 << 10;
 
@@ -47,13 +38,12 @@ public final class PushMarks {
 
   private final Sqlite library;
   private final RemoteFile content;
-  private final BooleanSupplier isOverdue;
-  private long allocatedBytes;
+  private final ScratchBounds bounds;
 
   public PushMarks(Sqlite library, RemoteFile content, BooleanSupplier isOverdue) {
     this.library = library;
     this.content = content;
-    this.isOverdue = isOverdue;
+    this.bounds = new ScratchBounds("the schema or the table " + Push.MARKS, isOverdue);
   }
 
   /** A quick look at the schema, for any thread. */
@@ -90,7 +80,7 @@ public final class PushMarks {
    * what it has pushed for unsent, and undo the restore. Empty if the content can stay as it is.
    */
   Optional<Patch> takeOver(RemoteFile current) {
-    try (Connection from = library.open(new Bounds(current));
+    try (Connection from = library.open(bounds.of(current));
         Statement marks =
             from.prepare(
                 // The rows with text are release 0.5.0's lists of applied changes.
@@ -134,7 +124,7 @@ public final class PushMarks {
         content.size() == 0
             ? WriterMark.of(library).value()
             : Header.writerVersion(content.page(1));
-    try (Connection to = library.open(new Bounds(content))) {
+    try (Connection to = library.open(bounds.of(content))) {
       to.execute("BEGIN");
       to.execute(Push.CREATE_MARKS);
       fill.accept(to);
@@ -149,59 +139,5 @@ public final class PushMarks {
     int pageCount = (int) (content.size() / Page.BYTES);
     return Optional.of(
         new Patch(content.written(), pageCount, pageCount - Header.freePages(header)));
-  }
-
-  private final class Bounds implements Supervisor {
-    private final RemoteFile file;
-
-    Bounds(RemoteFile file) {
-      this.file = file;
-    }
-
-    @Override
-    public VfsFile database() {
-      return file;
-    }
-
-    @Override
-    public FunctionLibrary functions() {
-      return AddedFunctions.ALL;
-    }
-
-    @Override
-    public VfsFile createTemporaryFile() {
-      return new MemoryFile();
-    }
-
-    @Override
-    public boolean authorize(Action action, String subject, String detail, String schema) {
-      return true;
-    }
-
-    @Override
-    public void checkProgress() {
-      if (isOverdue.getAsBoolean() || (long) content.written().size() * Page.BYTES > MAX_BYTES) {
-        throw tooLarge();
-      }
-    }
-
-    @Override
-    public void checkAllocation(long bytes) {
-      if (allocatedBytes + bytes > MAX_BYTES) {
-        throw tooLarge();
-      }
-    }
-
-    @Override
-    public void allocated(long bytes) {
-      allocatedBytes += bytes;
-    }
-  }
-
-  private static Failure tooLarge() {
-    return Code.TOO_LARGE.because(
-        "the schema or the table "
-            + Push.MARKS
-            + " is too large for this, and nothing was changed");
   }
 }

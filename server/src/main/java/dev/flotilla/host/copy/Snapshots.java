@@ -19,6 +19,7 @@ import dev.flotilla.pages.CommitTime;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.PageReader;
+import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -32,6 +33,7 @@ import dev.flotilla.wire.copy.ReadPages;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.host.ObjectRecord;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.nio.ByteBuffer;
@@ -121,15 +123,26 @@ public final class Snapshots implements LeaderFeature {
     return leader.readLatest(() -> {
       ObjectRecord record = leader.state().records.require(request.getRoute());
       Grants.checkRead(request.getGrant(), record.getDatabase());
-      Revision revision =
-          request.hasAtMillis()
-              ? revisionAt(record, request.getAtMillis())
-              : record.getVolume().getHead();
+      Revision revision = revisionFor(request, record);
       return hold(request.getRoute(), revision).toBuilder()
           .setGroup(record.getDatabase().getGroup())
-          .addAllJobs(JobMarks.at(record, revision.getVersion()))
+          .addAllJobs(JobMarks.at(record, revision))
           .build();
     });
+  }
+
+  private Revision revisionFor(TakeSnapshot request, ObjectRecord record) {
+    if (!request.getCheckpoint().isEmpty()) {
+      return VolumeCheckpoints.named(record.getVolume(), request.getCheckpoint())
+          .map(Checkpoint::getRevision)
+          .orElseThrow(() ->
+              Code.BAD_REQUEST.because(
+                  "%s has no checkpoint named %s"
+                      .formatted(record.getDatabase().getName(), request.getCheckpoint())));
+    }
+    return request.hasAtMillis()
+        ? revisionAt(record, request.getAtMillis())
+        : record.getVolume().getHead();
   }
 
   private CompletableFuture<Void> lease(LeaseSnapshot request) {
@@ -229,7 +242,14 @@ public final class Snapshots implements LeaderFeature {
   }
 
   private SortedMap<Pin, Use> pinsOf(long sequence) {
-    return pins.subMap(new Pin(sequence, 0), new Pin(sequence, Long.MAX_VALUE));
+    SortedMap<Pin, Use> all = pins.subMap(new Pin(sequence, 0), new Pin(sequence, Long.MAX_VALUE));
+    if (all.isEmpty()) {
+      return all;
+    }
+    // A checkpoint below the floor needs no history, so its use must not keep any from expiring.
+    Volume volume =
+        leader.state().records.get(sequence).orElse(ObjectRecord.getDefaultInstance()).getVolume();
+    return all.tailMap(new Pin(sequence, volume.getFloor().getVersion()));
   }
 
   private boolean isWithin(Duration time, long sinceNanos) {
@@ -270,6 +290,9 @@ public final class Snapshots implements LeaderFeature {
 
   private Volume volumeOf(Snapshot snapshot) {
     Volume volume = leader.state().records.require(snapshot.getRoute()).getVolume();
+    if (VolumeCheckpoints.keeping(volume, snapshot.getRevision()).isPresent()) {
+      return volume;
+    }
     if (!Volumes.keeps(volume, snapshot.getRevision())) {
       throw Code.CONFLICT.because("the snapshot's history expired while it was being read");
     }

@@ -1,8 +1,10 @@
 package dev.flotilla.host.copy;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
@@ -11,10 +13,13 @@ import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Places;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.FileCommit;
+import dev.flotilla.pages.Page;
+import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Window;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Seed;
 import dev.flotilla.wire.copy.Pages;
@@ -31,7 +36,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A leader's copies of other shards' snapshots, which let a template's branches be born here.
+ * A leader's copies of other shards' snapshots, which let a template's branches be born here, and
+ * of any snapshot's schema alone.
  *
  * <p>A copy is a layer with no name, no account and a negative number, which no create can have. It
  * is dropped like a deleted database once no one asks for it, so its branches keep its pages. A new
@@ -45,6 +51,12 @@ public final class Templates implements LeaderFeature {
 
   /** Twice the time that a seed is promised for. */
   private static final Duration LAPSE = Duration.ofMinutes(2);
+
+  private static final Duration SCHEMA_TIME = Duration.ofSeconds(20);
+
+  private interface Content {
+    CompletableFuture<ByteString> read(int first, int count);
+  }
 
   private record Copy(Tenant source, long layer, CompletableFuture<Seed> seed) {}
 
@@ -72,13 +84,14 @@ public final class Templates implements LeaderFeature {
     }
   }
 
-  public static void serve(Network network, LocalLeaders<Templates> templates) {
+  public static void serve(Network network, LocalLeaders<Templates> templates, RestoreSql sql) {
     network.serve(
         CopyCalls.TEMPLATE,
-        (_, copy) -> templates.of(copy.getShard()).copyOf(copy.getAccount(), copy.getSnapshot()));
+        (_, copy) ->
+            templates.of(copy.getShard()).copyOf(copy.getAccount(), copy.getSnapshot(), sql));
   }
 
-  private CompletableFuture<Seed> copyOf(long account, Snapshot snapshot) {
+  private CompletableFuture<Seed> copyOf(long account, Snapshot snapshot, RestoreSql sql) {
     Copy copy = copies.get(snapshot);
     if (copy == null) {
       if (leader.restrictions().isShortOfDisk()) {
@@ -87,7 +100,7 @@ public final class Templates implements LeaderFeature {
       leader.restrictions().checkWrite(account, /* grows= */ true);
       Tenant source = new Tenant(account, snapshot.getRoute().getId());
       places.take(source);
-      copy = start(source, snapshot);
+      copy = start(source, snapshot, sql);
     }
     long layer = copy.layer();
     return copy.seed().whenComplete((_, _) -> touch(layer));
@@ -106,18 +119,20 @@ public final class Templates implements LeaderFeature {
     }
   }
 
-  private Copy start(Tenant source, Snapshot snapshot) {
+  private Copy start(Tenant source, Snapshot snapshot, RestoreSql sql) {
     long layer = context.random().nextLong(Long.MIN_VALUE + 1, -1);
     CompletableFuture<Seed> seed =
         leader
             .propose(
                 DataCommand.newBuilder().setAddTemplate(layer).addAllJobs(snapshot.getJobsList()))
-            .thenCompose(_ -> {
-              Volume empty = volumeOf(layer);
-              var target = leader.state().volumes.reader(layer, empty);
-              int pageCount = snapshot.getRevision().getPageCount();
-              return fetch(snapshot, new FileCommit(target, empty.getHead(), pageCount));
-            })
+            .thenCompose(_ ->
+                snapshot.getSchemaOnly()
+                    ? sql.run(source.account(), library -> schemaOf(snapshot, library))
+                        .thenCompose(file -> fill(layer, file))
+                    : fill(
+                        layer,
+                        snapshot.getRevision().getPageCount(),
+                        (first, count) -> read(snapshot, first, count)))
             .thenApply(_ ->
                 Seed.newBuilder()
                     .setShard(leader.shard())
@@ -146,26 +161,51 @@ public final class Templates implements LeaderFeature {
     }
   }
 
-  private CompletableFuture<Void> fetch(Snapshot snapshot, FileCommit commit) {
-    FileWriter file = new FileWriter(context, leader, commit);
-    return windows.open().whileTrue(() -> file.pagesLeft() > 0, () -> fetchPart(snapshot, file));
+  /** For a worker, which it blocks. */
+  private ByteString schemaOf(Snapshot snapshot, Sqlite library) {
+    RemoteFile source =
+        new RemoteFile(
+            snapshot.getRevision().getPageCount(),
+            (first, count) ->
+                completedFuture(null)
+                    .thenComposeAsync(_ -> read(snapshot, first, count), context.loop())
+                    .join()
+                    .toByteArray());
+    long endNanos = context.loop().nanoTime() + SCHEMA_TIME.toNanos();
+    return SchemaCopy.of(library, source, () -> context.loop().nanoTime() - endNanos > 0);
   }
 
-  private CompletableFuture<Void> fetchPart(Snapshot snapshot, FileWriter file) {
+  private CompletableFuture<Void> fill(long layer, ByteString file) {
+    return fill(
+        layer,
+        file.size() / Page.BYTES,
+        (first, count) ->
+            completedFuture(
+                file.substring((first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES)));
+  }
+
+  private CompletableFuture<Void> fill(long layer, int pageCount, Content content) {
+    Volume empty = volumeOf(layer);
+    var target = leader.state().volumes.reader(layer, empty);
+    FileWriter file =
+        new FileWriter(context, leader, new FileCommit(target, empty.getHead(), pageCount));
+    return windows.open().whileTrue(() -> file.pagesLeft() > 0, () -> appendPart(content, file));
+  }
+
+  private CompletableFuture<Void> appendPart(Content content, FileWriter file) {
     if (leader.restrictions().isOutOfDisk()) {
       return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }
+    int count = Math.min(file.pagesLeft(), CopyCalls.MAX_PAGES);
+    return file.append(count, content.read(file.nextPage(), count));
+  }
+
+  private CompletableFuture<ByteString> read(Snapshot snapshot, int first, int count) {
     ReadPages read =
-        ReadPages.newBuilder()
-            .setSnapshot(snapshot)
-            .setFirst(file.nextPage())
-            .setCount(Math.min(file.pagesLeft(), CopyCalls.MAX_PAGES))
-            .build();
-    return file.append(
-        read.getCount(),
-        shards
-            .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
-            .thenApply(Pages::getBytes));
+        ReadPages.newBuilder().setSnapshot(snapshot).setFirst(first).setCount(count).build();
+    return shards
+        .call(snapshot.getRoute().getShard(), CopyCalls.READ, read, READ_TIMEOUT)
+        .thenApply(Pages::getBytes);
   }
 
   private Volume volumeOf(long layer) {

@@ -67,7 +67,9 @@ public final class Reclaimer implements LeaderFeature {
     this.leader = leader;
     this.position = Position.start(leader.shard());
     HistoryFloors floors = new HistoryFloors(leader, snapshots);
-    HistorySweeper sweeper = new HistorySweeper(context, leader, retention, floors, onSwept);
+    CheckpointMeter meter = new CheckpointMeter(leader);
+    HistorySweeper sweeper =
+        new HistorySweeper(context, leader, retention, floors, onSwept.andThen(meter::onSwept));
     this.trimmer = new HistoryTrimmer(context, leader, floors);
     this.folding = new Folding(context, leader);
     this.jobs =
@@ -75,6 +77,7 @@ public final class Reclaimer implements LeaderFeature {
             new Job(this::collectIfDue),
             new Job(sweeper::run),
             new Job(trimmer::run),
+            new Job(meter::run),
             new Job(folding::runIfDue));
   }
 

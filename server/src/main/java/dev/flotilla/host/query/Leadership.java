@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.copy.CheckpointDesk;
 import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.copy.Restores;
 import dev.flotilla.host.copy.Snapshots;
@@ -187,7 +188,8 @@ public final class Leadership {
     Descriptions.serve(network, all.map(it -> it.descriptions));
     CopyReports.serve(network, all.map(it -> it.copyReports));
     Snapshots.serve(network, all.map(it -> it.snapshots), services.quotas(), services.quarantine());
-    Templates.serve(network, all.map(it -> it.templates));
+    CheckpointDesk.serve(network, all.map(it -> new CheckpointDesk(it.leader)));
+    Templates.serve(network, all.map(it -> it.templates), sql);
     Uploads.serve(network, all.map(it -> it.uploads));
     Restores.serve(network, all.map(it -> it.restores), sql);
     CommitFeeds.serve(network, all.map(it -> it.feeds), services.quotas());

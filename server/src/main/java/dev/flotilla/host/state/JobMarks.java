@@ -2,9 +2,12 @@ package dev.flotilla.host.state;
 
 import com.google.common.collect.Iterables;
 import dev.flotilla.job.JobRules;
+import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.job.JobMark;
+import dev.flotilla.wire.pages.Checkpoint;
+import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -96,6 +99,13 @@ public final class JobMarks {
             .removeJobs(index)
             .addJobs(record.getJobs(index).toBuilder().setIncarnation(incarnation))
             .build();
+  }
+
+  /** The jobs that a revision has had. Marks go with their history, so a checkpoint has its own. */
+  public static List<Long> at(ObjectRecord record, Revision revision) {
+    return VolumeCheckpoints.keeping(record.getVolume(), revision)
+        .map(Checkpoint::getJobsList)
+        .orElseGet(() -> at(record, revision.getVersion()));
   }
 
   /** The jobs that a version has had, oldest first. */

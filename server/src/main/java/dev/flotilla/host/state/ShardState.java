@@ -10,6 +10,7 @@ import dev.flotilla.pages.CommitWriter;
 import dev.flotilla.pages.DeleteCeiling;
 import dev.flotilla.pages.History;
 import dev.flotilla.pages.Page;
+import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.pages.VolumeState;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.storage.Batch;
@@ -99,6 +100,7 @@ public final class ShardState {
   public final SyncSteps syncSteps;
   public final MoveState moves;
   public final PinnedOutcomes pinnedOutcomes;
+  private final CheckpointState checkpoints;
   private final Listener listener;
 
   /** {@code capacity} is how many unchanged records, and totals, to keep in memory. */
@@ -112,6 +114,7 @@ public final class ShardState {
     this.syncSteps = new SyncSteps(store, shard, records);
     this.moves = new MoveState(store, shard, this);
     this.pinnedOutcomes = new PinnedOutcomes(store, shard);
+    this.checkpoints = new CheckpointState(this);
     this.listener = listener;
   }
 
@@ -120,7 +123,8 @@ public final class ShardState {
   }
 
   public static long storageBytes(Volume volume) {
-    return (long) volume.getHead().getPagesInUse() * Page.BYTES;
+    return (long) volume.getHead().getPagesInUse() * Page.BYTES
+        + VolumeCheckpoints.keptBytes(volume);
   }
 
   /** The parts that a database has stored of an unfinished commit with this version. */
@@ -341,6 +345,12 @@ public final class ShardState {
       case LEASED -> setLeased(command.getLeased(), true, batch);
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);
+      case ADD_CHECKPOINT -> checkpoints.add(index, command.getAddCheckpoint(), batch);
+      case REMOVE_CHECKPOINT -> {
+        checkpoints.remove(index, command.getRemoveCheckpoint(), batch);
+        listener.onGarbage();
+      }
+      case MEASURE_CHECKPOINT -> checkpoints.measure(index, command.getMeasureCheckpoint(), batch);
       case ADD_SYNC_STEP -> syncSteps.add(command.getAddSyncStep(), batch);
       case ADD_OUTPOST -> sums.addOutpost(command.getAddOutpost());
       case SILENT_OUTPOST -> listener.onSilent(command.getSilentOutpost());
@@ -421,11 +431,10 @@ public final class ShardState {
     long layer = database.getRoute().getSequence();
     long now = Math.max(database.getCreatedAtMillis(), seed.getHistoryFromMillis());
     ObjectRecord source = records.get(seed.getLayer()).orElse(ObjectRecord.getDefaultInstance());
-    if (source.hasVolume() && Volumes.keeps(source.getVolume(), start)) {
+    if (source.hasVolume() && Volumes.canRead(source.getVolume(), start)) {
       record
           .setVolume(volumes.branch(layer, seed.getLayer(), source.getVolume(), start, now, batch))
-          .addAllJobs(
-              JobMarks.inherited(JobMarks.at(source, start.getVersion()), summary().getFormat()));
+          .addAllJobs(JobMarks.inherited(JobMarks.at(source, start), summary().getFormat()));
     }
   }
 

@@ -35,6 +35,7 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.RestoreCalls;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
@@ -80,9 +81,12 @@ public final class DatabaseApi {
       @Nullable String name,
       @Nullable String value,
       Fields.@Nullable Time timestamp,
+      @Nullable String checkpoint,
+      @Nullable Boolean schemaOnly,
       Fields.@Nullable Unused url) {}
 
-  record Restore(@Nullable String source, Fields.@Nullable Time timestamp) {}
+  record Restore(
+      @Nullable String source, Fields.@Nullable Time timestamp, @Nullable String checkpoint) {}
 
   record Settings(
       Fields.@Nullable Size sizeLimit,
@@ -103,6 +107,9 @@ public final class DatabaseApi {
   private static final String DATABASE = DATABASES + "/{name}";
   private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
+
+  /** An earlier host would copy the rows too. */
+  private static final int SCHEMA_ONLY_LEVEL = 6;
 
   private final Management management;
   private final Databases databases;
@@ -160,7 +167,7 @@ public final class DatabaseApi {
             Optional.ofNullable(body.group()),
             call.request().idempotencyKey(),
             firstConfiguration(body),
-            Optional.ofNullable(body.seed()).flatMap(DatabaseApi::source),
+            Optional.ofNullable(body.seed()).flatMap(this::source),
             lifetime(requireNonNullElse(body.expiration(), "never")));
     Powers powers = account.powers();
     powers.checkDatabase(wanted.name());
@@ -215,19 +222,25 @@ public final class DatabaseApi {
         });
   }
 
-  private static Optional<NewDatabase.Source> source(Seed seed) {
+  private Optional<NewDatabase.Source> source(Seed seed) {
     List<String> names =
         Stream.of(seed.name(), seed.value()).filter(Objects::nonNull).distinct().toList();
     Optional<Instant> at = Optional.ofNullable(seed.timestamp()).map(Fields.Time::instant);
+    boolean schemaOnly = Boolean.TRUE.equals(seed.schemaOnly());
+    if (schemaOnly) {
+      management.checkLevel(SCHEMA_ONLY_LEVEL, "seed.schema_only");
+    }
     return switch (seed.type()) {
       case "database" -> {
         if (names.size() != 1) {
           throw Code.BAD_REQUEST.because("a branch needs one source, in the field \"seed.name\"");
         }
-        yield Optional.of(new NewDatabase.Source(names.getFirst(), at));
+        yield Optional.of(
+            new NewDatabase.Source(
+                names.getFirst(), at, checkpoint(seed.checkpoint()), schemaOnly));
       }
       case "database_upload" -> {
-        if (!names.isEmpty() || at.isPresent()) {
+        if (!names.isEmpty() || at.isPresent() || seed.checkpoint() != null || schemaOnly) {
           throw Code.BAD_REQUEST.because("a seed of the type database_upload has no other fields");
         }
         yield Optional.empty(); // Any empty database takes an upload.
@@ -235,6 +248,13 @@ public final class DatabaseApi {
       default ->
           throw Code.BAD_REQUEST.because("a seed's type must be database or database_upload");
     };
+  }
+
+  private Optional<String> checkpoint(@Nullable String name) {
+    if (name != null) {
+      management.checkLevel(VolumeCheckpoints.LEVEL, "checkpoints");
+    }
+    return Optional.ofNullable(name);
   }
 
   /** Zero for never. */
@@ -308,8 +328,8 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> restore(Claims.Api account, ApiCall call, Restore body) {
-    if (body.source() == null && body.timestamp() == null) {
-      throw Code.BAD_REQUEST.because("a restore needs \"timestamp\", \"source\" or both");
+    if (body.source() == null && body.timestamp() == null && body.checkpoint() == null) {
+      throw Code.BAD_REQUEST.because("a restore needs \"timestamp\", \"checkpoint\" or \"source\"");
     }
     String name = call.get("name");
     String source = requireNonNullElse(body.source(), name);
@@ -321,7 +341,8 @@ public final class DatabaseApi {
         .restore(
             account,
             name,
-            new NewDatabase.Source(source, at),
+            new NewDatabase.Source(
+                source, at, checkpoint(body.checkpoint()), /* schemaOnly= */ false),
             call.deadline(),
             call.request().sender()::isWaiting)
         .thenApply(_ -> ApiJson.object("database", name));

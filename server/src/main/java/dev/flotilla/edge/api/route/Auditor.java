@@ -58,6 +58,7 @@ public final class Auditor {
           "suspended",
           "region",
           "source",
+          "checkpoint",
           "organization",
           "to",
           "accept_data_loss",
