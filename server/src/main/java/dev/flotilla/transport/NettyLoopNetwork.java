@@ -23,8 +23,8 @@ final class NettyLoopNetwork implements LoopNetwork {
 
   private static final int SECOND_TICKS = 20;
 
-  /** With this many, it dials no more. The calls to further peers share the node's connections. */
-  private static final int MAX_LINKS = 64;
+  /** The calls to further peers share the node's connections. */
+  static final int MAX_DIALLED = 64;
 
   /** The links to one peer, the preferred first. */
   private static final class Way {
@@ -125,9 +125,15 @@ final class NettyLoopNetwork implements LoopNetwork {
     if (++way.misses != DEMAND || way.isDialling) {
       return;
     }
-    boolean dials = links.size() < MAX_LINKS && way.links.stream().allMatch(QueryLink::isSpent);
+    boolean dials = way.links.stream().allMatch(QueryLink::isSpent) && dialledCount() < MAX_DIALLED;
     way.isDialling = dials;
     nodeLoop.execute(() -> dialler.connect(node, dials ? this : null));
+  }
+
+  /** Those that peers have dialled do not count, or a hot leader could not reach its followers. */
+  private long dialledCount() {
+    return links.stream().filter(link -> link.isDialled).count()
+        + ways.values().stream().filter(way -> way.isDialling).count();
   }
 
   private Way wayTo(String node) {

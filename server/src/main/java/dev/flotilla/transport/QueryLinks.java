@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,7 +64,7 @@ final class QueryLinks {
                     .thenComparingInt(byLoop::count));
     Ends ends = new Ends(network, peer);
     count(ends);
-    move(connection, ends, /* isDialled= */ false);
+    move(connection, ends, /* isDialled= */ false, () -> {});
   }
 
   private void connect(String node, @Nullable NettyLoopNetwork network) {
@@ -78,11 +79,20 @@ final class QueryLinks {
     }
   }
 
-  private void move(FrameSocket connection, Ends ends, boolean isDialled) {
+  /** {@code next} runs on the link's loop, once that has the link or the move has failed. */
+  private void move(FrameSocket connection, Ends ends, boolean isDialled, Runnable next) {
+    CompletableFuture<Void> ended = new CompletableFuture<>();
+    var _ = ended.thenRun(next);
     connection.moveTo(
         ends.network.loop(),
-        moved -> ends.network.adopt(ends.peer, moved, isDialled),
-        () -> endpoint.loop().execute(() -> uncount(ends)));
+        moved -> {
+          ends.network.adopt(ends.peer, moved, isDialled);
+          ended.complete(null);
+        },
+        () -> {
+          endpoint.loop().execute(() -> uncount(ends));
+          ends.network.loop().execute(() -> ended.complete(null));
+        });
   }
 
   private static void endDial(NettyLoopNetwork network, String node) {
@@ -114,9 +124,7 @@ final class QueryLinks {
     @Override
     public void onOpen(FrameSocket opened) {
       timer.cancel();
-      move(opened, ends, /* isDialled= */ true);
-      // A loop asks again only in a later second, by when it has the link.
-      endDial(ends.network, node());
+      move(opened, ends, /* isDialled= */ true, () -> ends.network.onDialEnded(node()));
     }
 
     @Override

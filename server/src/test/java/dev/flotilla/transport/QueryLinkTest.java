@@ -25,6 +25,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -163,6 +164,22 @@ class QueryLinkTest {
     a.sides.forEach(side -> side.call(b, ECHO, SMALL).join());
 
     assertThat(b.sides).allMatch(side -> side.levelsAtEchoes.size() == 1);
+  }
+
+  @Test
+  void aLoopDialsOnlySoManyPeers() throws InterruptedException {
+    End a = new End("a", 1);
+    List<End> peers =
+        IntStream.rangeClosed(0, NettyLoopNetwork.MAX_DIALLED)
+            .mapToObj(i -> new End("peer-" + i, 0))
+            .toList();
+    Supplier<Long> countOpen = () -> peers.stream().filter(a.side()::isOpen).count();
+    await(() -> countOpen.get() >= NettyLoopNetwork.MAX_DIALLED);
+
+    for (int i = 0; i < 30; i++) {
+      assertThat(countOpen.get()).isLessThanOrEqualTo(NettyLoopNetwork.MAX_DIALLED);
+      Thread.sleep(50);
+    }
   }
 
   @Test

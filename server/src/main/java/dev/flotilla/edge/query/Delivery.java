@@ -159,6 +159,7 @@ final class Delivery extends SentQuery {
     outlet = from;
     leaveFor(leader);
     from.network().call(leader, this);
+    deliveries.links.onQueryBeside(leader, now);
     return true;
   }
 
@@ -253,6 +254,7 @@ final class Delivery extends SentQuery {
     } else {
       leaveFor(node);
       deliveries.context.network().call(node, this);
+      deliveries.links.onQueryTo(node, sentNanos);
     }
   }
 
@@ -260,7 +262,6 @@ final class Delivery extends SentQuery {
     leaderAck = deliveries.port.leaderAck(route.getShard(), node);
     holder = Holder.NETWORK;
     deliveries.add(attempt, this);
-    deliveries.links.onQueryTo(node, sentNanos);
   }
 
   private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {

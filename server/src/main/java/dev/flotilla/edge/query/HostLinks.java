@@ -18,7 +18,8 @@ final class HostLinks {
 
   private final NodeContext context;
   private final int maxHosts = Descriptors.percent(10);
-  private volatile long dueNanos;
+  private long dueNanos;
+  private volatile long sampledNanos;
 
   /** Each edge begins at another host. */
   private int turn;
@@ -26,24 +27,27 @@ final class HostLinks {
   HostLinks(NodeContext context) {
     this.context = context;
     this.dueNanos = context.loop().nanoTime();
+    this.sampledNanos = dueNanos;
     this.turn = context.topology().with(Role.EDGE).indexOf(context.self());
   }
 
-  /** For any loop. */
   void onQueryTo(String host, long nowNanos) {
-    if (nowNanos - dueNanos >= 0) {
-      dueNanos = nowNanos + PAUSE_NANOS;
-      context.loop().execute(() -> connectNext(host));
+    if (nowNanos - dueNanos < 0 || context.topology().sharesSite(context.name(), host)) {
+      return;
+    }
+    dueNanos = nowNanos + PAUSE_NANOS;
+    List<Node> hosts = context.topology().with(Role.HOST);
+    if (!hosts.isEmpty() && hosts.size() <= maxHosts) {
+      turn = (turn + 1) % hosts.size();
+      context.network().connect(hosts.get(turn).name(), ShardCalls.QUERY.lane());
     }
   }
 
-  private void connectNext(String queried) {
-    List<Node> hosts = context.topology().with(Role.HOST);
-    if (!context.topology().sharesSite(context.name(), queried)
-        && !hosts.isEmpty()
-        && hosts.size() <= maxHosts) {
-      turn = (turn + 1) % hosts.size();
-      context.network().connect(hosts.get(turn).name(), ShardCalls.QUERY.lane());
+  /** The same, on any other loop. The node's hears of only a few such queries. */
+  void onQueryBeside(String host, long nowNanos) {
+    if (nowNanos - sampledNanos >= PAUSE_NANOS) {
+      sampledNanos = nowNanos;
+      context.loop().execute(() -> onQueryTo(host, nowNanos));
     }
   }
 }
