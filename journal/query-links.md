@@ -62,6 +62,16 @@ Before the drafts, on three hosts of three cores with no delay and two thirds of
 **Reads alone lost a quarter on three cores.** The protocol loop had been a third worker for forwarded reads, and now idles while two client loops are full. A third client loop did not win that back (118 and 142 thousand).
 In the closed loop on seven cores, writes' p99 rose from 12 to 150 ms: reads no longer held the clients back, so they all queued for the full protocol loop.
 
+Hosts of one core have no links, but their reads lost the grouping and a future. Two clusters ran side by side with the usual mix, and then swapped cores. These are all six spans of each.
+
+| | c2f1ced3 | With this change |
+|---|---|---|
+| CPU for a query at 5,000 a second, µs | 324; 313; 380; 299; 303; 344 | 278; 308; 278; 269; 274; 310 |
+| A read's p99 then, ms | 6.5; 5.9; 6.8; 4.4; 5.0; 17 | 5.2; 6.1; 7.6; 4.7; 4.5; 9.7 |
+| Peak, thousands a second | 26; 29; 25; 30; 31; 29 | 33; 28; 29; 36; 35; 30 |
+
+So they are no slower. We did not expect a gain as large as this, and have not traced it.
+
 ### Pausing between calls for acks
 
 A loop with little to do made a call for nearly every read. These are three hosts of three cores with 20% forwarded and no copies, five spans each.
@@ -88,6 +98,7 @@ The first three rows are at 35,000 a second on the one site, with 11 spans each.
 | Always asking both followers | 5.8, and 9% more CPU |
 | Waiting 5 ms for a late follower, and not 1 | At 45,000 a second: 17 ms for 6.8 |
 | Sending acks and their calls at once, and not at the end of the turn | 12.5 for 6.8 |
+| Pausing on the link, so that forwarded queries wait for company too | At 24,000 a second: 151 µs and 9.3 ms, against 152 and 8.6 when only acks pause, and 160 and 8.3 with no pause |
 
 So the slowest reads are not waiting for one slow follower. We guess that they wait at their own node.
 
