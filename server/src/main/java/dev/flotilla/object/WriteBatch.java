@@ -20,8 +20,10 @@ import java.util.function.BiConsumer;
  * and they all run again. It belongs to the loop.
  */
 final class WriteBatch {
-  /** For fewer writers, the trip to a worker costs the loop about as much as their SQL does. */
-  static final int MIN_WRITERS = 3;
+  /** Fewer writers are left to the loop, since a worker may have to wait for a core. */
+  static final int MIN_WRITERS = 8;
+
+  static final int MIN_PART = 4;
 
   static final int MAX_PART = 16;
 

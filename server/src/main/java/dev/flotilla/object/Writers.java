@@ -236,7 +236,7 @@ final class Writers {
     while (!stopped
         && fed.hasRoom()
         && lock.hasRoomAfter(0)
-        && parked.startsWith(fed.isIdle() ? WriteBatch.MIN_WRITERS : 1, this::fitsBatch)) {
+        && parked.startsWith(WriteBatch.MIN_PART, this::fitsBatch)) {
       List<Request> part = parked.removeFirst(WriteBatch.MAX_PART, this::fitsBatch);
       part.forEach(it -> it.onUnparked(node.loop.nanoTime()));
       fed.add(part);

@@ -106,6 +106,21 @@ class DraftsTest extends OneDatabase {
   }
 
   @Test
+  void aDraftEndsWithItsObject() {
+    Call write = arrive(rig.query(database, APPEND));
+    Call read = arrive(rig.query(database, COUNT).setIdempotencyKey("ab"));
+    world
+        .context("a")
+        .loop()
+        .execute(() ->
+            rig.leader("a").awake(database.getRoute().getSequence()).orElseThrow().sleepIfIdle());
+    rig.run(database, APPEND);
+
+    assertThat(HostRig.number(deliver(write))).isEqualTo(2);
+    assertThat(HostRig.number(deliver(read))).isEqualTo(2);
+  }
+
+  @Test
   void noSqlRunsForATokenThatIsRefused() {
     Query.Builder query = rig.query(database, APPEND);
     query.getGrantBuilder().setAccount(2);
@@ -161,7 +176,7 @@ class DraftsTest extends OneDatabase {
     send(writes);
 
     assertThat(positions(writes)).isEqualTo(LongStream.rangeClosed(1, 200).boxed().toList());
-    assertThat(drafts("kept")).isEqualTo(200);
+    assertThat(drafts("kept")).isGreaterThan(200 - WriteBatch.MIN_WRITERS);
     for (int i = 0; i < writes.size(); i++) {
       assertThat(rig.run(rig.query(database, APPEND).setIdempotencyKey("a" + i)))
           .isEqualTo(writes.get(i).answer.join());

@@ -77,7 +77,7 @@ final class Workload {
     weigh(0, 6, () -> thenRead(transactions.insert(fleet.anyEdge(), anyTarget(), anySize())));
     weigh(0, 4, () -> transactions.interact(fleet.anyEdge(), anyTarget(), anySize()));
     weigh(0, 2, this::writeRepeatedly);
-    weigh(0, 1, this::writeInCrowd);
+    weigh(0, 2, this::writeInCrowd);
     weigh(2, 8, () -> create(anyName(0)));
     weigh(0, 5, () -> delete(anyName(LASTING_NAMES)));
     weigh(0, 2, () -> management.describe(fleet.anyEdge(), anyName(0)));
@@ -255,13 +255,36 @@ final class Workload {
     }
   }
 
-  /** Writers that come together meet at the lock, and run as a batch. */
+  /** The first write warms the database, and shows its leader. */
   private void writeInCrowd() {
-    Machine edge = fleet.anyEdge();
     Target target = anyTarget();
-    for (int i = random.nextInt(4, 12); i > 0; i--) {
-      thenRead(
-          transactions.insert(random.nextInt(3) == 0 ? fleet.anyEdge() : edge, target, anySize()));
+    transactions
+        .write(fleet.anyEdge(), target, anySize())
+        .thenCompose(_ -> transactions.insert(fleet.anyEdge(), target, anySize()))
+        .thenAccept(ran ->
+            fleet.edges().stream()
+                .filter(it -> ran.didAll() && it.name().equals(ran.reply().value().servedBy()))
+                .forEach(leader ->
+                    transactions.read(leader, target).thenRun(() -> crowd(leader, target))));
+  }
+
+  /** Their drafts overtake each other and a transaction, and the rest run as a batch. */
+  private void crowd(Machine leader, Target target) {
+    Runnable caller =
+        () -> {
+          if (!running || client.inFlight() >= MAX_IN_FLIGHT) {
+            return;
+          }
+          switch (random.nextInt(40)) {
+            case 0, 1 -> transactions.interact(leader, target, anySize());
+            case 2, 3, 4, 5, 6 -> transactions.insert(fleet.anyEdge(), target, anySize());
+            default -> transactions.insert(leader, target, random.nextInt(300));
+          }
+        };
+    long delayNanos = 0;
+    for (int i = random.nextInt(2, 50); i > 0; i--) {
+      delayNanos += random.nextInt(i > 25 ? 25 : 2) == 0 ? random.nextLong(5 * MILLISECOND) : 0;
+      world.after(Duration.ofNanos(delayNanos), caller);
     }
   }
 
