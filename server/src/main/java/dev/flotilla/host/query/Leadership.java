@@ -256,7 +256,8 @@ public final class Leadership {
 
   /** Notes where a query came from, for the choice of its database's home and copies. */
   void countQuery(QueryCall call, Database database) {
-    if (peek.isLoneRead(call)) {
+    // A client loop that has looked at a call has found it to be no lone read.
+    if (call.triedOn == null && peek.isLoneRead(call)) {
       countRead(database, call.edgeNode, call.isBacklogged);
     } else {
       load.origins.onQueries(call.route.getSequence(), call.edgeNode, 1);

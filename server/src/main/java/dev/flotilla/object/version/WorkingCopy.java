@@ -164,7 +164,7 @@ public final class WorkingCopy {
 
   /** Null if the page is not in memory. Its bytes may be {@code scratch}. */
   public @Nullable Page find(Version version, long published, int number, byte[] scratch) {
-    Page page = version.unstored(number);
+    Page page = version.onHeap(number);
     if (page == null) {
       return cache.get(cacheOwner, number, published, scratch);
     }
