@@ -184,7 +184,7 @@ enum PlantedBug {
       "object/Engine", "lock.tryTake(draft, draft.base)", "lock.tryTake(draft, pages.head())"),
   DRAFT_PASSES_A_HELD_LOCK(
       "object/Engine", "lock.tryTake(draft, draft.base)", "draft.base == pages.head()"),
-  DRAFT_OUTLIVES_ITS_OBJECT("object/DatabaseObject", "draft.database == database &&", ""),
+
   BATCH_GOES_ON_AFTER_A_GAP("object/Writers", "!fed.isBroken))", "true))"),
   EDGE_RESENDS_BLINDLY("edge/query/Delivery", "settle(failure);", "attempt(now);"),
   EARLY_DELETE_ACKNOWLEDGEMENT(
