@@ -24,19 +24,16 @@ final class RecentPages {
     this.slots = slots;
   }
 
-  /** Of the version that these changes make. It has none unless commits have lately overlapped. */
-  static RecentPages after(Version.Changes changes) {
-    RecentPages before = changes.previous().recent;
-    boolean isBusy = before != NONE || changes.previous().changes != null;
-    if (!isBusy || changes.spill() != null || changes.count() > SLOTS) {
+  /** After a commit of the first {@code count} of these pages. A large one leaves none. */
+  RecentPages with(int[] numbers, Page[] pages, int count) {
+    if (count > SLOTS) {
       return NONE;
     }
-    @Nullable Slot[] slots = before.slots.clone();
-    for (int i = 0; i < changes.count(); i++) {
-      int number = changes.numbers()[i];
-      slots[number % SLOTS] = new Slot(number, changes.pages()[i]);
+    @Nullable Slot[] next = slots.clone();
+    for (int i = 0; i < count; i++) {
+      next[numbers[i] % SLOTS] = new Slot(numbers[i], pages[i]);
     }
-    return new RecentPages(slots);
+    return new RecentPages(next);
   }
 
   @Nullable Page find(int number) {

@@ -109,10 +109,19 @@ public final class Version {
     this.contentId = contentId;
     this.schema = schema;
     this.changes = changes;
-    this.recent = changes == null ? RecentPages.NONE : RecentPages.after(changes);
+    this.recent = changes == null ? RecentPages.NONE : recentAfter(changes);
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
+  }
+
+  /** There are none unless commits have lately overlapped. */
+  private static RecentPages recentAfter(Changes changes) {
+    RecentPages before = changes.previous.recent;
+    boolean isBusy = before != RecentPages.NONE || changes.previous.changes != null;
+    return isBusy && changes.spill == null
+        ? before.with(changes.numbers, changes.pages, changes.count)
+        : RecentPages.NONE;
   }
 
   /** Stands in for a page whose bytes are on disk. */
