@@ -118,6 +118,11 @@ public final class QueryScheduler {
     this.patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, crowdedNanos);
   }
 
+  /** Whether it is {@link #OVERLOADED}, of this node or of another. */
+  public static boolean isRefusal(Failure failure) {
+    return failure.code() == Code.OVERLOADED && OVERLOADED.getMessage().equals(failure.getMessage());
+  }
+
   /** Whether a client's query that opens a stream may be submitted. Any thread may ask. */
   public boolean admits(Tenant tenant) {
     int limit = share;
@@ -183,7 +188,10 @@ public final class QueryScheduler {
       patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, nowNanos);
     }
     crowdedNanos = nowNanos;
-    warmUp.onCrowd(waiting.accounts(), nowNanos);
+    if (longest < waiting.size() / 2) {
+      // Otherwise it is one tenant's flood, and the others only wait beside it.
+      warmUp.onCrowd(waiting.accounts(), nowNanos);
+    }
     patience.take(1, nowNanos);
     updateShare(nowNanos);
   }

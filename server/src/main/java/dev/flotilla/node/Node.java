@@ -52,6 +52,7 @@ import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.status.NodeStatus;
+import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
@@ -252,7 +253,10 @@ public final class Node {
       throw cannotListen(metricsAddress, e);
     }
     if (self.has(Role.HOST) && sqlite.isCertain()) {
-      SqlDrill.start(new Sessions(sqlite.get(), context.limits(), loop::nanoTime, tempDir));
+      Counter woken = metrics.counter("flotilla.objects.woken");
+      SqlDrill.start(
+          new Sessions(sqlite.get(), context.limits(), loop::nanoTime, tempDir),
+          () -> woken.count() > 0);
     }
     LOG.info("Node {} is listening", self.name());
   }

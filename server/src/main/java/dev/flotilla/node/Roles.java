@@ -210,6 +210,7 @@ public final class Roles {
       this.host = host;
       port.serve(host.queries());
       port.inquiries().answerFor(host.jobRunner().sender());
+      port.watchStarvation(host.replicas()::isStarved);
       port.watchCatchUp(() -> host.replicas().isCatchingUp() || curtain.isDown());
       port.ackWith(host.replicas()::leaderAck);
 

@@ -16,6 +16,7 @@ import dev.flotilla.wire.shard.Grant;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -46,16 +47,16 @@ final class SqlDrill {
 
   private SqlDrill() {}
 
-  /** Nobody else may use {@code sessions}. Real queries go first. */
-  static void start(Sessions sessions) {
+  /** Nobody else may use {@code sessions}. It ends once real queries have come to do its job. */
+  static void start(Sessions sessions, BooleanSupplier hasQueries) {
     ThreadFactory threads =
         Thread.ofPlatform().name("drill").daemon().stackSize(SqlThread.STACK_BYTES).factory();
-    BulkThreads.among(threads).newThread(() -> run(sessions, _ -> {})).start();
+    BulkThreads.among(threads).newThread(() -> run(sessions, hasQueries, _ -> {})).start();
   }
 
-  static void run(Sessions sessions, Consumer<Buffer> answers) {
+  static void run(Sessions sessions, BooleanSupplier hasQueries, Consumer<Buffer> answers) {
     AtomicLong contentIds = new AtomicLong();
-    for (int number = 0; number < DATABASES; number++) {
+    for (int number = 0; number < DATABASES && !hasQueries.getAsBoolean(); number++) {
       ScratchDatabase database =
           new ScratchDatabase(
               number % ACCOUNTS, contentIds::incrementAndGet, TurnRunners.Pace.FREE);

@@ -44,6 +44,7 @@ public final class QueryPort {
   private Followers followers = (_, _) -> LeaderAck.getDefaultInstance();
   private ReaderSource readers = (_, _, _) -> QueryCall.Reader.NONE;
   private BooleanSupplier isCatchingUp = () -> false;
+  private BooleanSupplier isStarved = () -> false;
   private QueryCall.Reader reader = QueryCall.Reader.NONE;
   private final QueryEntrance entrance;
 
@@ -71,10 +72,17 @@ public final class QueryPort {
     isCatchingUp = isUnderWay;
   }
 
+  public void watchStarvation(BooleanSupplier hasGivenWay) {
+    isStarved = hasGivenWay;
+  }
+
   /** Throws {@code UNAVAILABLE} while new clients would be served better by another edge. */
   public void checkRoomForClients() {
     if (isCatchingUp.getAsBoolean()) {
       throw Code.UNAVAILABLE.because("the node has just started, and is catching up or rehearsing");
+    }
+    if (isStarved.getAsBoolean()) {
+      throw Code.UNAVAILABLE.because("the node has lost much of its CPU, and given shards away");
     }
   }
 

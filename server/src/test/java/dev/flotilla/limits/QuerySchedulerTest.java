@@ -303,6 +303,14 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void norDoesOneAccountsFloodWithManyOthersBesideIt() {
+    greedy.unsent = 2_000;
+    greedy.send();
+    crowd(100);
+    assertThatCode(this::floodWithCreates).doesNotThrowAnyException();
+  }
+
+  @Test
   void afterItsFirstMinuteALoopPutsOffNoCreate() {
     now += Duration.ofMinutes(1).toNanos();
     crowd(100);
@@ -319,6 +327,19 @@ class QuerySchedulerTest implements Loop {
 
     assertThat(greedy.startedWithBacklog).isGreaterThan(greedy.answered / 2);
     assertThat(wide.startedWithBacklog + modest.startedWithBacklog).isZero();
+  }
+
+  @Test
+  void thousandsOfRefusalsTakeManyShortTurns() {
+    RefusalQueue refusals = new RefusalQueue(this);
+    for (int i = 0; i < 3_000; i++) {
+      Query query = new Query(greedy, now);
+      refusals.add(() -> query.refuse(QueryScheduler.OVERLOADED));
+    }
+    offer(0, Duration.ofMillis(30));
+
+    assertThat(greedy.refused).isEqualTo(3_000);
+    assertThat(longestTurn).isLessThan(MILLI);
   }
 
   @Test

@@ -23,6 +23,7 @@ class SqlDrillTest {
 
     SqlDrill.run(
         sessions,
+        /* hasQueries= */ () -> false,
         it -> results.addAll(Records.parse(Answer.parser(), it.toByteString()).getResultsList()));
 
     assertThat(results).hasSizeGreaterThan(1_000).noneMatch(StreamResult::hasError);

@@ -2,6 +2,7 @@ package dev.flotilla.edge.http;
 
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.RefusalQueue;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -46,6 +47,7 @@ public final class HttpServer {
 
   // What the connections take turns to use, so that it stays in the processor's cache.
   private final ResponseOutbox outbox;
+  private final RefusalQueue refusals;
   private final Head parser = new Head();
   private final Buffer input = new Buffer();
   private final Buffer body = new Buffer();
@@ -56,6 +58,7 @@ public final class HttpServer {
   public HttpServer(NodeContext context, Service service, ConnectionLimit connectionLimit) {
     this.context = context;
     this.outbox = new ResponseOutbox(context.loop());
+    this.refusals = new RefusalQueue(context.loop());
     this.service = service;
     this.pulse = new Pulse(context.loop());
     this.log = new RequestLog(context);
@@ -133,6 +136,10 @@ public final class HttpServer {
 
   RequestLog log() {
     return log;
+  }
+
+  RefusalQueue refusals() {
+    return refusals;
   }
 
   ResponseOutbox outbox() {

@@ -103,15 +103,18 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
 
   @Override
   public void send(Failure failure) {
-    if (failure.equals(QueryScheduler.OVERLOADED)
-        && parsed != null
-        && server.log().isSkipping(parsed)) {
-      Buffer head = server.responseHead().clear().put(REFUSAL_HEAD);
-      server.log().skip(head);
-      send(REFUSAL.status(), head, REFUSAL_BODY);
+    if (QueryScheduler.isRefusal(failure)
+        && server.log().isSkipping(parsed == null ? ownHead() : parsed)) {
+      server.refusals().add(this::sendRefusal);
     } else {
       send(Response.of(failure));
     }
+  }
+
+  private void sendRefusal() {
+    Buffer head = server.responseHead().clear().put(REFUSAL_HEAD);
+    server.log().skip(head);
+    send(REFUSAL.status(), head, REFUSAL_BODY);
   }
 
   /** Adds the last fields to {@code head}. */

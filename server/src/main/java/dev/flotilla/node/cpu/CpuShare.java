@@ -23,13 +23,13 @@ public final class CpuShare {
   private static final Path COUNTERS = Path.of("/proc/stat");
   private static final long MILLIS_PER_COUNT = 10;
 
-  private static final int NAPS_PER_READING = 20;
+  private static final int NAPS_PER_READING = 10;
   private static final long NAP_NANOS = MILLISECONDS.toNanos(50);
 
   /** A sleeper may wait this long for another thread's time slice to end. */
   private static final long PUNCTUAL_NANOS = MILLISECONDS.toNanos(5);
 
-  private static final int READINGS_AVERAGED = 3;
+  private static final int READINGS_AVERAGED = 4;
 
   /** Milliseconds so far: of some cores, of their idling, and of this process's running. */
   record Times(long all, long idle, long own) {

@@ -15,6 +15,11 @@ public final class Starvation {
 
   private static final long LONG_WAIT_MILLIS = 100;
 
+  /** A host with such waits is about to refuse queries, so it has no time to see what it can keep. */
+  private static final long URGENT_WAIT_MILLIS = 400;
+
+  private static final int URGENT_WEIGHT = 4;
+
   /** Of its cores, or 0 if that is not known. */
   int cpuPercent;
 
@@ -38,6 +43,11 @@ public final class Starvation {
         && follower.getStrainMillis() < LONG_WAIT_MILLIS;
   }
 
+  /** How much a heartbeat at which it would be relieved counts toward a hand-over. */
+  static int urgency(long ownStrainMillis) {
+    return ownStrainMillis >= URGENT_WAIT_MILLIS ? URGENT_WEIGHT : 1;
+  }
+
   private int clearlyMorePercent() {
     return Math.clamp(cpuPercent * 3L / 2, LEAST_RELIEF_PERCENT, 95);
   }
@@ -47,7 +57,8 @@ public final class Starvation {
     restTicks = Timing.RELUCTANT_TICKS;
   }
 
-  boolean isResting() {
+  /** Whether it has given the shard up, and has not got its CPU back. */
+  public boolean isResting() {
     return restTicks > 0;
   }
 }

@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -61,6 +62,24 @@ class HttpServerTest {
     Wire.Received answer = wire.receive();
     assertThat(answer.json().get("code").asText()).isEqualTo("UNAVAILABLE");
     assertThat(answer.head()).contains("503", "retry-after: 1");
+  }
+
+  @Test
+  void eachOfAFloodsRefusalsComesWholeAndLeavesItsConnectionUsable() {
+    List<Wire> flood = Stream.generate(rig::connect).limit(500).toList();
+    rig.peers.queryTime = Duration.ofMillis(50);
+    rig.peers.queryFailure = Optional.of(QueryScheduler.OVERLOADED);
+    flood.forEach(it -> it.send(query("SELECT 1")));
+    for (Wire each : flood) {
+      Wire.Received refusal = each.receive();
+      assertThat(refusal.head()).contains("429", "retry-after: 1");
+      assertThat(refusal.json().get("code").asText()).isEqualTo("OVERLOADED");
+    }
+
+    rig.peers.queryFailure = Optional.empty();
+    flood.getLast().send(query("again"));
+    assertThat(flood.getLast().receive().body()).contains("again");
+    flood.forEach(rig::hangUp);
   }
 
   @Test

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.raft.Rig;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +37,32 @@ final class StarvationTest {
     set("a", 100, 0);
     rig.runSeconds(16);
     assertThat(rig.leader()).contains("a");
+  }
+
+  @Test
+  void longWaitsHaveItHandOverWithinSecondsAndSendItsClientsAway() {
+    set("a", 33, 500);
+    set("b", 100, 0);
+    set("c", 100, 0);
+    assertThat(rig.driver("a").isStarved()).isFalse();
+    rig.runSeconds(3);
+    assertThat(rig.leader()).isNotEqualTo(Optional.of("a"));
+    assertThat(rig.driver("a").isStarved()).isTrue();
+
+    set("a", 100, 0);
+    rig.runSeconds(1);
+    assertThat(rig.driver("a").isStarved()).isFalse();
+  }
+
+  @Test
+  void shorterOnesLetItSeeWhichShardsItCanKeep() {
+    set("a", 33, 150);
+    set("b", 100, 0);
+    set("c", 100, 0);
+    rig.runSeconds(3);
+    assertThat(rig.leader()).contains("a");
+    rig.runSeconds(6);
+    assertThat(rig.leader()).isNotEqualTo(Optional.of("a"));
   }
 
   @Test
@@ -100,6 +127,7 @@ final class StarvationTest {
     rig.runSeconds(60);
 
     assertThat(term()).as(why).isEqualTo(term);
+    assertThat(rig.driver("a").isStarved()).isFalse();
   }
 
   private void set(String node, int cpuPercent, int waitMillis) {

@@ -30,6 +30,9 @@ public final class LocalFleet implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration CALL = Duration.ofSeconds(10);
 
+  /** What a load balancer gives its check. */
+  private static final Duration PROBE = Duration.ofSeconds(1);
+
   private final ClusterFile cluster;
   private final Http http = new Http();
 
@@ -162,7 +165,7 @@ public final class LocalFleet implements AutoCloseable {
   }
 
   public boolean isReady(ClusterFile.Edge edge) {
-    return http.getText(edge.url().resolve("/ready"), CALL).join().ok();
+    return http.getText(edge.url().resolve("/ready"), PROBE).join().ok();
   }
 
   /** Waits until the node says that another may be stopped. */
