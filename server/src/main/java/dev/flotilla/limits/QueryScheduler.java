@@ -12,7 +12,7 @@ import java.time.Duration;
 
 /**
  * Shares a loop among the tenants whose queries start on it. Use it on the loop only, but for
- * {@link #admits}.
+ * {@link #admits} and {@link #strainNanos}.
  *
  * <p>A query starts at once, unless this turn of the loop has had its slice of them. It then waits
  * in a {@link FairQueue}, which later turns serve. So turns stay short, and a database waits for
@@ -120,7 +120,8 @@ public final class QueryScheduler {
 
   /** Whether it is {@link #OVERLOADED}, of this node or of another. */
   public static boolean isRefusal(Failure failure) {
-    return failure.code() == Code.OVERLOADED && OVERLOADED.getMessage().equals(failure.getMessage());
+    return failure.code() == Code.OVERLOADED
+        && OVERLOADED.getMessage().equals(failure.getMessage());
   }
 
   /** Whether a client's query that opens a stream may be submitted. Any thread may ask. */
@@ -149,7 +150,7 @@ public final class QueryScheduler {
     }
   }
 
-  /** See {@link Strain}. */
+  /** See {@link Strain}. Any thread may ask. */
   public long strainNanos() {
     return strain.nanos(loop.nanoTime());
   }

@@ -191,18 +191,18 @@ public final class Roles {
               reporter,
               quotas);
       host.replicas().watchDisk(disk::isHung);
+      Replicas replicas = host.replicas();
       Curtain curtain =
           new Curtain(
               context,
-              host.replicas()::isCatchingUp,
-              () -> !host.replicas().leaderLogs().isEmpty());
+              replicas::isCatchingUp,
+              () -> !replicas.leaderLogs().isEmpty(),
+              replicas::awaitsOwnShard);
       this.curtain = curtain;
       host.replicas()
           .watchStrain(() ->
               Longs.max(
-                  port.scheduler().strainNanos(),
-                  services.sqlWorkers().strainNanos(),
-                  curtain.strainNanos()));
+                  port.strainNanos(), services.sqlWorkers().strainNanos(), curtain.strainNanos()));
       host.replicas().askWitnessesBy(Gateways.toCentre(context));
       host.start();
       new Inheritance(context, directory::known).start();

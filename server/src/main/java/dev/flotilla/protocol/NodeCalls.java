@@ -13,7 +13,7 @@ public final class NodeCalls {
 
   /** Among what a status lists as stuck. Edges know it by its text. */
   public static final String REHEARSING =
-      "it has just started, and rehearses before it takes shards and clients";
+      "it has just started, and is rehearsing or taking its shards back";
 
   /** One-way, to hosts: run no more of this database's SQL. */
   public static final Method<Suspect, Empty> QUARANTINE =

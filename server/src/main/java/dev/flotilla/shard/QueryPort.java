@@ -15,6 +15,8 @@ import dev.flotilla.transport.Network.Replies;
 import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.shard.Detour;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -38,6 +40,7 @@ public final class QueryPort {
   private final NodeContext context;
   private final QueryScheduler scheduler;
   private final EdgeInquiries inquiries;
+  private final List<QueryScheduler> sideSchedulers = new ArrayList<>();
 
   private QueryCall.Handler host = call -> call.fail(Code.UNREACHABLE.because("this is no host"));
 
@@ -101,6 +104,7 @@ public final class QueryPort {
   /** Call it once for each loop that serves clients, unless that is the node's. */
   public Side openOn(Loop loop) {
     QueryScheduler itsScheduler = new QueryScheduler(loop);
+    sideSchedulers.add(itsScheduler);
     LoopNetwork network = context.network().openOn(loop);
     QueryCall.Reader itsReader = readers.on(loop, itsScheduler, network);
     QueryEntrance its = entrance(new Line(loop, itsScheduler), itsReader);
@@ -120,6 +124,13 @@ public final class QueryPort {
 
   public QueryScheduler scheduler() {
     return scheduler;
+  }
+
+  /** The longest that a query has lately waited for any of the node's loops. */
+  public long strainNanos() {
+    return sideSchedulers.stream()
+        .mapToLong(QueryScheduler::strainNanos)
+        .reduce(scheduler.strainNanos(), Math::max);
   }
 
   /** For this node's edge, once the query has had its turn. */

@@ -70,7 +70,7 @@ final class Restarts {
     for (Group group : groupsByVoter.get(node)) {
       for (String voter : group.voters()) {
         if (!voter.equals(node) && reportOf(voter).getStuckList().contains(NodeCalls.REHEARSING)) {
-          return Optional.of(voter + " is still rehearsing");
+          return Optional.of(voter + " has just started, and is not carrying its share yet");
         }
       }
     }

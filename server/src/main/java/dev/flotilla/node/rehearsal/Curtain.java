@@ -32,6 +32,8 @@ public final class Curtain {
   private enum Phase {
     ASKING,
     REHEARSING,
+    /** It has its clients, but the next node to stop would give it too many shards at once. */
+    TAKING_SHARDS,
     OPEN
   }
 
@@ -52,6 +54,9 @@ public final class Curtain {
   /** After a restart of everything, a cold leader gives a shard back within this time. */
   private static final Duration LAST_CALL = Duration.ofMillis(700);
 
+  /** Shards come back in half of this. One that does not must not hold an upgrade up. */
+  private static final Duration TAKING_TIME = Duration.ofSeconds(30);
+
   private static final Duration WATCH = Duration.ofMillis(100);
 
   /** The private stores take a quarter of this at most, with their reserves. */
@@ -60,13 +65,19 @@ public final class Curtain {
   private final NodeContext context;
   private final BooleanSupplier isCatchingUp;
   private final BooleanSupplier leads;
+  private final BooleanSupplier awaitsShards;
   private final CompletableFuture<Void> end = new CompletableFuture<>();
   private Phase phase = Phase.OPEN;
 
-  public Curtain(NodeContext context, BooleanSupplier isCatchingUp, BooleanSupplier leads) {
+  public Curtain(
+      NodeContext context,
+      BooleanSupplier isCatchingUp,
+      BooleanSupplier leads,
+      BooleanSupplier awaitsShards) {
     this.context = context;
     this.isCatchingUp = isCatchingUp;
     this.leads = leads;
+    this.awaitsShards = awaitsShards;
   }
 
   public void lower(Rehearser rehearser) {
@@ -91,7 +102,7 @@ public final class Curtain {
   }
 
   public boolean isDown() {
-    return phase != Phase.OPEN;
+    return phase == Phase.ASKING || phase == Phase.REHEARSING;
   }
 
   public long strainNanos() {
@@ -99,7 +110,7 @@ public final class Curtain {
   }
 
   public void describe(NodeStatus.Builder status) {
-    if (phase == Phase.REHEARSING) {
+    if (phase == Phase.REHEARSING || phase == Phase.TAKING_SHARDS) {
       status.addStuck(NodeCalls.REHEARSING);
     }
   }
@@ -140,7 +151,13 @@ public final class Curtain {
   }
 
   private void raise() {
-    phase = Phase.OPEN;
+    if (phase == Phase.REHEARSING) {
+      phase = Phase.TAKING_SHARDS;
+      Futures.poll(context.loop(), WATCH, TAKING_TIME, () -> !awaitsShards.getAsBoolean())
+          .thenRun(() -> phase = Phase.OPEN);
+    } else if (phase == Phase.ASKING) {
+      phase = Phase.OPEN;
+    }
     end.complete(null);
   }
 }

@@ -432,7 +432,10 @@ public final class Progress {
     boolean awaitsBackup = pastBackupTicks > 0 && pastBackupTicks < Timing.BACKUP_TICKS;
     fitTicks = isFit && !awaitsBackup ? fitTicks + 1 : 0;
     steadyTicks += isFitToLead() && !isSpared(reply) ? 1 : 0;
-    int relief = raft.starvation.isRelievedBy(reply, raft.strainMillis) ? Starvation.urgency(raft.strainMillis) : -1;
+    int relief =
+        raft.starvation.isRelievedBy(reply, raft.strainMillis)
+            ? Starvation.urgency(raft.strainMillis)
+            : -1;
     reliefTicks = Math.clamp(reliefTicks + relief, 0, Timing.STABLE_TICKS);
     if (keepsUp || wantsSnapshot) {
       behindTicks = wantsSnapshot ? Timing.SILENCE_TICKS : 0;

@@ -440,7 +440,7 @@ public final class Raft {
     return now < coldUntil;
   }
 
-  boolean isPreferredLeader() {
+  public boolean isPreferredLeader() {
     return log.membership().getPreferredLeader().equals(node.name());
   }
 

@@ -15,7 +15,9 @@ public final class Starvation {
 
   private static final long LONG_WAIT_MILLIS = 100;
 
-  /** A host with such waits is about to refuse queries, so it has no time to see what it can keep. */
+  /**
+   * A host with such waits is about to refuse queries, so it has no time to see what it can keep.
+   */
   private static final long URGENT_WAIT_MILLIS = 400;
 
   private static final int URGENT_WEIGHT = 4;

@@ -15,6 +15,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Host a has just started. */
 class CurtainTest {
@@ -27,6 +29,7 @@ class CurtainTest {
   private float queriesPerEdge = 2_500;
   private boolean isCatchingUp;
   private boolean leads;
+  private boolean awaitsShards;
 
   CurtainTest() {
     world.boot(context ->
@@ -57,6 +60,23 @@ class CurtainTest {
 
     clearedUp.complete(null);
     world.runFor(ofMillis(1));
+    assertIsUp(curtain);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void thenItTakesClientsButNoOtherNodeShouldStopUntilItsShardsAreBack(boolean doTheyCome) {
+    awaitsShards = true;
+    Curtain curtain = lowered();
+    world.runFor(ofSeconds(2));
+    clearedUp.complete(null);
+    world.runFor(ofSeconds(10));
+    assertThat(curtain.isDown()).isFalse();
+    assertThat(curtain.strainNanos()).isZero();
+    assertThat(unreadiness(curtain)).containsExactly(NodeCalls.REHEARSING);
+
+    awaitsShards = !doTheyCome;
+    world.runFor(doTheyCome ? ofMillis(200) : ofSeconds(21));
     assertIsUp(curtain);
   }
 
@@ -93,6 +113,7 @@ class CurtainTest {
   @Test
   void norInAQuietFleet() {
     queriesPerEdge = 500;
+    awaitsShards = true;
 
     assertThatNoneBegins(lowered());
   }
@@ -113,7 +134,8 @@ class CurtainTest {
   }
 
   private Curtain lowered() {
-    Curtain curtain = new Curtain(world.context("a"), () -> isCatchingUp, () -> leads);
+    Curtain curtain =
+        new Curtain(world.context("a"), () -> isCatchingUp, () -> leads, () -> awaitsShards);
     curtain.lower(end -> {
       ends.add(end);
       return clearedUp;
