@@ -71,6 +71,7 @@ Each file gives the state of things when it was written, under the names that th
 - [A host that comes back under load](coming-back.md)
 - [Rehearsing before a host takes shards and clients](rehearsal.md)
 - [Why a new fleet filled slowly](slow-fill.md)
+- [A flood of one database](floods.md)
 - [The work beside the queries](background-work.md)
 - [Answering far users in their own region](read-regions.md)
 - [Shares among an account's databases](shares-among-databases.md)

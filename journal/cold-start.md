@@ -234,3 +234,29 @@ refuses new connections at once and keeps the queue, which the node accepts for 
 At a load average of 80 the test failed once more: a connection that had been answered once was closed as its second request went out. One second of notice
 assumes that a client uses every connection of its pool in that time, and a starved one does not. The edge now waits until they have all gone, for up to 5 s.
 Node's own client drops an idle connection after 4 s. A connection that outlasts the wait can still meet the race.
+
+## A restart of everything, once more
+
+0.5.0 seemed to need 31 s where 0.4.0 had needed 22. Side by side on another machine it was over 40 against 35, and the two profiles differed in no part by more than 4%.
+At this load a young host has almost no margin, so a few percent of CPU move the recovery by many seconds.
+
+The hosts' metrics showed a collapse on top of that. For 20 s each edge had 2,700 queries waiting and refused few, since under 1,000 arrivals a second count as no overload. The clients' own queue grew to their time-out.
+They then hung up on queries that were about to run, and dialled again.
+
+`bin/load usual 8000:30 crash:40` ran in five clusters side by side on an idle machine of 32 cores, which is harder on each than running alone. The trial is not on the main branch.
+
+| Variant | Seconds until 99% are answered, in each turn | Queries whose clients hung up, in thousands |
+|---|---|---|
+| 0.4.0 | Over 40; 37 | 69; 12 |
+| As it is | Over 40; over 40 | 34; 23 |
+| A query whose client has gone takes 50 of the loop's patience | Over 40; over 40 | 45; 32 |
+| So does one that has waited 0.5 s among 16 accounts | Over 40; 38 | 50; 14 |
+| Both | Over 40; 39; over 40 | 34; 23; 45 |
+| Both, with `-XX:Tier2ProfileDelayFactor=10`, or `=2000` | Over 40 | 29 |
+| Both, with `-XX:+AOTCompileEagerly` | Nothing was answered for 25 s | 226 |
+| Both, with the first compiler alone | 30 | 9 |
+
+Refusing sooner gained at most 3 s, which is within the noise, and would also refuse the backlog after a failover. It was not kept. **The target of 22 s is missed.**
+Only the first compiler alone gained clearly, and it gives up the peak. Holding the second compiler back for a crowded node's first half minute is the thing to try next, but a thread whose priority was lowered cannot raise it again.
+
+One thing was kept, and not timed alone: `SqlDrill` took 4 to 5% of the core until second 24, beside real queries. It now ends at the first wake.

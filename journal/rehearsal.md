@@ -36,3 +36,20 @@ The test of what is left behind found one thread: the JVM starts its thread for 
 
 We had guessed that the rehearsal must be long enough for the second compiler. It need not be: the stalls were the loading of classes and the first compiler, which the AOT cache starts at a method's first call.
 What is left does not depend on the count, so it is cold data: the edge's tokens and routes, and the databases' wakes.
+
+## In the busiest region
+
+`bin/load region 32500:30 32500:5 return:10`, on an idle AMD machine of 32 cores, one run. Each host has five cores, and rehearsed 6,000 queries.
+The clients were back in second 14, and all shards in second 29. The p99 of each 5 s was 13 to 27 ms, and no query or create failed.
+A run with no rehearsal had 12 to 126 ms, but its machine's host took much of its CPU, so that the steady p99 was 18 ms and not 7. It proves little.
+
+## A rolling upgrade
+
+The step `upgrade` stops the next host as soon as the last one's `/ready` allows. No query failed, but the worst 5 s had a p99 of 1,425 ms, and 676 creates got 429.
+The stops came in seconds 1, 17 and 28. A host said that it was ready when its rehearsal ended, so it was given its own shards and half of the next one's at once.
+It now says so only when its own are back.
+
+## Not built
+
+Preloading the databases that were hot. A follower sees only writes, and cannot know the statements, which are a third of a wake. On hosts of one core, wakes and the edge's cold caches are the 70 ms that are left.
+A standing spare process was measured only in the study. It makes a crash of every process cost 1 s, holds 650 MiB or more, and does nothing when a machine is lost.

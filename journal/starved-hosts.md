@@ -15,3 +15,13 @@ At first only the home member gave way, lest a shard circle among its members. T
 With one busy loop on its only core, a real host measured 50 to 58%. Its followers, on a machine that other tests were loading, measured between 16 and 89%.
 We first demanded 80% of a follower, so no shard moved there. But a follower with 70% is still twice as good as a leader with 35%, so the rule is now a ratio.
 Its floor of 55% is for nodes that share the same cores. Each of them measures only its own use once those are full, so the busiest would otherwise look best.
+
+## A third of the CPU, at the peak
+
+The step `slow` of `bin/load region` puts two busy processes on each of a host's five cores. On an idle machine at 32,500 queries a second, the p99 was still 1 to 10 s after 15 s, also for databases that were led elsewhere. We saw three causes in the code.
+
+| Cause | Change |
+|---|---|
+| Only waits for the node's loop and the workers counted as strain, and most queries now wait for a client loop. | All loops count. |
+| The share took 2 s to show, and a shard then waited 3 to 8 s. | The share is read twice a second, and waits of 400 ms count four times. |
+| The host's edge kept its clients, whoever led their databases. | Its `/ready` fails from its first hand-over until it has its CPU back. Only a host that has found a better one says so, so a fleet that is slow all over keeps its edges. |
