@@ -129,6 +129,21 @@ class DraftsTest extends OneDatabase {
   }
 
   @Test
+  void norForOneOverItsRateLimitAndEachCountsOnce() {
+    Database.Builder changed = database.toBuilder();
+    changed.getConfigurationBuilder().getLimitsBuilder().setRequestsPerSecond(2);
+    rig.feed(SHARD, Entry.newBuilder().setDatabaseChanged(changed));
+    deliver(arrive(rig.query(database, APPEND)));
+    deliver(arrive(rig.query(database, APPEND)));
+    Call third = arrive(rig.query(database, APPEND));
+    assertThat(third.triedOn).isNull();
+    send(List.of(third));
+
+    assertThat(world.awaitFailure(third.answer).code()).isEqualTo(Failure.Code.RATE_LIMITED);
+    assertThat(drafts("kept")).isEqualTo(2);
+  }
+
+  @Test
   void aDraftStoresItsKeyAndTheRepeatsDraftIsDropped() {
     Answer first = deliver(arrive(rig.query(database, APPEND).setIdempotencyKey("ab")));
     Answer repeat = deliver(arrive(rig.query(database, APPEND).setIdempotencyKey("ab")));
