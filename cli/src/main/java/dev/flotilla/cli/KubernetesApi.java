@@ -1,5 +1,6 @@
 package dev.flotilla.cli;
 
+import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -111,6 +112,12 @@ final class KubernetesApi {
     if (response.statusCode() == 404) {
       return MissingNode.getInstance();
     }
+    // Helm takes a job's rights away when it gives up on it, so that no two jobs act at once.
+    checkState(
+        response.statusCode() != 401 && response.statusCode() != 403,
+        "Kubernetes forbids %s %s; if Helm has timed out, run it again",
+        method,
+        path);
     if (response.statusCode() >= 300) {
       throw new IOException(
           "Kubernetes refused %s %s: %s".formatted(method, path, response.body()));
