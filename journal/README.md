@@ -205,3 +205,5 @@ Each file gives the state of things when it was written, under the names that th
 - [Proxies, poolers and other clients](proxies-and-poolers.md)
 - [Narrow API tokens](narrow-api-tokens.md)
 - [Checkpoints, and branches without rows](checkpoints.md)
+- [Running on Kubernetes](kubernetes.md)
+- [Showing the operator what is hot](what-is-hot.md)

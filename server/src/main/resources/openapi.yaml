@@ -84,6 +84,19 @@ paths:
         "401": { $ref: "#/components/responses/Unauthorized" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /admin/v1/busiest:
+    get:
+      operationId: busiestDatabases
+      summary: The ten databases with the most requests, and the ten that use the most CPU
+      tags: [Operator]
+      security: [{ admin: [] }]
+      responses:
+        "200":
+          description: Done.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Busiest" } } }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /admin/v1/upgrade/finalize:
     post:
       operationId: finalizeUpgrade
@@ -2550,6 +2563,9 @@ components:
               suspended: { type: boolean, description: Its queries and changes get 403. }
               deleting: { type: boolean }
               accept_pushes: { $ref: "#/components/schemas/AcceptPushes" }
+              quota_used_up:
+                type: [string, "null"]
+                description: The name of a monthly quota that it has reached, if any.
               usage:
                 oneOf: [{ $ref: "#/components/schemas/Usage" }, { type: "null" }]
                 description: Null while its ledger shard is out of reach.
@@ -2841,6 +2857,9 @@ components:
         - disk_bytes
         - awake_databases
         - connections
+        - waiting_queries
+        - longest_wait_millis
+        - running_queries
       properties:
         queries_per_second: { type: number }
         refused_per_second: { type: number, description: Queries that got 429. }
@@ -2860,6 +2879,42 @@ components:
         disk_bytes: { type: integer }
         awake_databases: { type: integer }
         connections: { type: integer }
+        waiting_queries:
+          type: integer
+          description: Those that edges have not answered yet. The percentiles count them too.
+        longest_wait_millis: { type: number, description: The age of the oldest of those. }
+        running_queries: { type: integer, description: Requests that hold a host's SQL workers. }
+    Busiest:
+      type: object
+      required: [by_requests, by_cpu]
+      properties:
+        by_requests: { type: array, items: { $ref: "#/components/schemas/BusyDatabase" } }
+        by_cpu: { type: array, items: { $ref: "#/components/schemas/BusyDatabase" } }
+    BusyDatabase:
+      description: Over about four seconds. Its waits come from a sample of each edge's queries, and are null if that has none.
+      type: object
+      required:
+        - organization
+        - name
+        - id
+        - shard
+        - leader
+        - requests_per_second
+        - busy_cores
+        - waiting_queries
+        - mean_wait_millis
+        - longest_wait_millis
+      properties:
+        organization: { type: [string, "null"], description: Null if it cannot be looked up now. }
+        name: { type: string }
+        id: { type: string }
+        shard: { type: integer }
+        leader: { type: string }
+        requests_per_second: { type: number }
+        busy_cores: { type: number }
+        waiting_queries: { type: integer }
+        mean_wait_millis: { type: [number, "null"], description: Of its answered queries. }
+        longest_wait_millis: { type: [number, "null"], description: Of those that still wait too. }
     NodeState:
       type: object
       required:

@@ -71,6 +71,12 @@ export function isOverLimit({ usage, storage_limit_bytes: limit }: Account) {
 }
 
 function state(account: Account) {
+  if (account.suspended) {
+    return badge("bad", account.deleting ? "Being deleted" : "Suspended");
+  }
+  if (account.quota_used_up) {
+    return badge("bad", `Past its quota of ${account.quota_used_up}`);
+  }
   if (!account.usage) {
     return badge("warn", "Usage unknown");
   }

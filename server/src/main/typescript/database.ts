@@ -96,6 +96,12 @@ export function database(parameters: URLSearchParams, signal: AbortSignal) {
 async function blockOf(slug: string) {
   const page: OrganizationPage = await admin(["organizations"], { prefix: slug, limit: "1" });
   const account = page.organizations.find((it) => it.slug === slug);
+  if (account?.suspended) {
+    return notice("bad", "Its account is suspended.", "Its queries and changes are refused.");
+  }
+  if (account?.quota_used_up) {
+    return notice("bad", `Its account is past its quota of ${account.quota_used_up}.`);
+  }
   return (
     account &&
     isOverLimit(account) &&

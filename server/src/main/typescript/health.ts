@@ -1,11 +1,14 @@
 // What counts as healthy. The words go with the colours, for those who cannot tell them apart.
-import type { NodeState, ShardState, Status } from "#api";
+import type { Load, NodeState, ShardState, Status } from "#api";
+import { count, counted, millis } from "./format.js";
 import type { Tone } from "./parts.js";
 
 export interface Health {
   tone: Tone;
   text: string;
 }
+
+const SLOW_MS = 1_000;
 
 export const URGENCY = { good: 0, idle: 0.5, warn: 1, bad: 2 };
 
@@ -45,9 +48,17 @@ export function shardHealth(shard: ShardState): Health {
 }
 
 /** What the fleet's users can do, in a line. Null if they can do everything. */
-export function impact({ shards, sequencer, stuck }: Status): Health | null {
+export function impact(
+  { shards, sequencer, stuck }: Status,
+  earlier: Status | null,
+): Health | null {
   const data = shards.filter(({ kind }) => kind === "data");
-  const down = data.filter(({ leader }) => leader === null).length;
+  const unled = data.filter(({ leader }) => leader === null);
+  // A status can catch a shard between two leaders, which its queries wait out.
+  const unledBefore = new Set(
+    earlier?.shards.filter((it) => it.leader === null).map((it) => it.shard),
+  );
+  const down = unled.filter(({ shard }) => unledBefore.has(shard)).length;
   const noCreates = sequencer === null || stuck.some((it) => it.includes("changes are refused"));
   if (down === data.length) {
     return { tone: "bad", text: "Every query fails" };
@@ -56,10 +67,20 @@ export function impact({ shards, sequencer, stuck }: Status): Health | null {
     const creates = noCreates ? ", and creates are down" : "";
     return { tone: "bad", text: `Queries fail on ${down} of ${data.length} shards${creates}` };
   }
+  if (unled.length > 0) {
+    return { tone: "warn", text: `Queries wait for a leader on ${counted(unled.length, "shard")}` };
+  }
   if (noCreates) {
     return { tone: "warn", text: "Creates are down; queries are fine" };
   }
   return shards.some(({ leader }) => leader === null)
     ? { tone: "warn", text: "Usage is not being counted; queries are fine" }
+    : null;
+}
+
+export function slowness(load: Load): Health | null {
+  const waiting = load.waiting_queries ? `, and ${count(load.waiting_queries)} wait now` : "";
+  return load.p99_millis !== null && load.p99_millis >= SLOW_MS
+    ? { tone: "warn", text: `The slowest 1% of queries take ${millis(load.p99_millis)}${waiting}` }
     : null;
 }

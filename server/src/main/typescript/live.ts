@@ -22,6 +22,8 @@ const HISTORY_MS = 5 * 60_000;
 
 export const live = {
   status: null as Status | null,
+  /** The status before that one. */
+  earlier: null as Status | null,
   history: [] as Sample[],
   /** Why the last call failed, if it did. */
   error: null as Error | null,
@@ -108,6 +110,7 @@ async function refresh() {
     const time = Date.now();
     const recent = live.history.filter((sample) => sample.time > time - HISTORY_MS);
     outageChanges += leaderless(status) === leaderless(live.status) ? 0 : 1;
+    live.earlier = live.status;
     live.status = status;
     live.history = [...recent, { time, load: status.load }];
     live.error = null;

@@ -150,7 +150,7 @@ function fleetState() {
     return badge("bad", "Not live");
   }
   const { stuck } = live.status;
-  const trouble = impact(live.status);
+  const trouble = impact(live.status, live.earlier);
   return stuck.length
     ? badge(trouble?.tone ?? "warn", trouble?.text ?? `${counted(stuck.length, "thing")} stuck`)
     : badge("good", "Live");

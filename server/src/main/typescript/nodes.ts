@@ -4,7 +4,7 @@ import { html } from "./dom.js";
 import { bytes, millis, NONE } from "./format.js";
 import { nodeHealth, URGENCY, type Health } from "./health.js";
 import { live, watch } from "./live.js";
-import { badge, heading, link, note, searchField, share } from "./parts.js";
+import { badge, box, heading, link, note, searchField, share } from "./parts.js";
 import { numbers, sortedTable, type Column } from "./table.js";
 
 type Row = NodeState & { health: Health; leads: number; sequencer: boolean };
@@ -30,13 +30,14 @@ const COLUMNS: Column<Row>[] = [
     order: (it) => -URGENCY[it.health.tone],
   },
   { title: "Site", cell: (it) => it.site, order: (it) => it.site },
-  { title: "Roles", cell: (it) => html("span", { class: "faint" }, roles(it).join(", ")) },
+  { title: "Roles", cell: (it) => html("span", { class: "faint wraps" }, roles(it).join(", ")) },
   { title: "Release", cell: (it) => it.release ?? "", order: (it) => it.release ?? "" },
   shares("CPU", (load) => load.busy_cores / load.cores),
   shares("Heap", (load) => load.heap_bytes / load.heap_limit_bytes),
   numbers("Disk free", (it) => it.load?.disk_free_bytes, bytes),
   numbers("Leads", (it) => it.leads),
   numbers("Queries/s", (it) => it.load?.queries_per_second),
+  numbers("Running", (it) => it.load?.running_queries),
   numbers("p99", (it) => it.load?.p99_millis, millis),
   numbers("Loop lag", (it) => it.load?.loop_lag_millis, millis),
   numbers("Feed lag", (it) => it.feed_lag),
@@ -61,7 +62,7 @@ export function nodes(_: URLSearchParams, signal: AbortSignal) {
   };
   filter.addEventListener("input", show);
   watch(show, signal);
-  return [heading("Nodes", filter), list.element, level];
+  return [heading("Nodes", filter), box("dense", list.element), level];
 }
 
 function rows(status: Status) {

@@ -2,10 +2,11 @@
 import type { Load, NodeState, OrganizationPage, Status } from "#api";
 import { ACCOUNT_COLUMNS } from "./accounts.js";
 import { admin } from "./api.js";
+import { busiestDatabases } from "./busiest.js";
 import { chart } from "./chart.js";
 import { html, patch } from "./dom.js";
 import { bytes, count, counted, millis, sum } from "./format.js";
-import { impact, nodeHealth, type Health } from "./health.js";
+import { impact, nodeHealth, slowness, type Health } from "./health.js";
 import { keepFresh, live, watch } from "./live.js";
 import {
   badge,
@@ -29,7 +30,7 @@ const PROMISED_USAGE_LAG_MS = 5_000;
 
 export function overview(_: URLSearchParams, signal: AbortSignal) {
   const fleet = box("stack", note("Loading…"));
-  const [shards, accounts] = [box("stack"), box("stack")];
+  const [databases, shards, accounts] = [box("stack"), box("stack"), box("stack")];
   watch((status) => {
     patch(
       fleet,
@@ -47,22 +48,37 @@ export function overview(_: URLSearchParams, signal: AbortSignal) {
   const refresh = async () => {
     patch(accounts, await fullestAccounts());
   };
-  void refresh();
-  void keepFresh(refresh, signal);
+  const refreshDatabases = async () => {
+    patch(databases, ...(await busiestDatabases(TOP)));
+  };
+  for (const each of [refresh, refreshDatabases]) {
+    void each();
+    void keepFresh(each, signal);
+  }
   return [
     heading("Overview"),
     fleet,
+    databases,
     box("columns", panel("Closest to their limits", accounts), panel("Busiest shards", shards)),
   ];
 }
 
 function verdict(status: Status) {
   const { stuck, nodes, shards, sequencer } = status;
+  const slow = slowness(status.load);
+  if (stuck.length === 0 && slow) {
+    return notice(
+      slow.tone,
+      `${slow.text}.`,
+      "Nothing is stuck. The busiest databases are listed below.",
+    );
+  }
   if (stuck.length === 0) {
     const size = `${counted(nodes.filter((node) => node.reachable).length, "node")} up, ${counted(shards.length, "shard")} with leaders`;
     return notice("good", "Nothing is stuck.", `${size}, and ${sequencer ?? ""} is the sequencer.`);
   }
-  const { tone, text } = impact(status) ?? { tone: "warn", text: "Queries and creates work" };
+  const { tone, text } = impact(status, live.earlier) ??
+    slow ?? { tone: "warn", text: "Queries and creates work" };
   return notice(tone, `${text}.`, `${counted(stuck.length, "thing")} stuck:`, list(stuck));
 }
 

@@ -54,6 +54,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       TokenCommand.class,
       UsageCommand.class,
       StatusCommand.class,
+      TopCommand.class,
       AuditCommand.class,
       BackupCommand.class,
       ShardCommand.class,

@@ -19,11 +19,9 @@ import dev.flotilla.control.sequencer.Sequencer;
 import dev.flotilla.control.sequencer.SequencerHandover;
 import dev.flotilla.control.sequencer.StoreScrubber;
 import dev.flotilla.control.sequencer.StoreTrimmer;
-import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.feed.Horizon;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.status.NodeStatus;
-import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 
 /** What a node runs while it is the active sequencer. */
@@ -84,12 +82,19 @@ final class ActiveSequencer {
     this.scrubber = new StoreScrubber(epoch);
   }
 
-  void start(Horizon storeHorizon, BiConsumer<String, Database> onExpired) {
+  void start(Horizon storeHorizon, DeleteListener listener) {
     sequencer.shardFeeder().start(databases::deleteUnborn);
     placer.start();
     scrubber.start();
-    deletions.resume();
-    new Expiries(epoch, sequencer.checkpoints(), admission, databases, onExpired).start();
+    deletions.resume(
+        (slug, database) -> listener.onDeleted(slug, database, /* isWithAccount= */ true));
+    new Expiries(
+            epoch,
+            sequencer.checkpoints(),
+            admission,
+            databases,
+            (slug, database) -> listener.onDeleted(slug, database, /* isWithAccount= */ false))
+        .start();
     new StoreTrimmer(epoch, sequencer.writer(), storeHorizon).start();
   }
 

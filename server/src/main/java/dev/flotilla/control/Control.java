@@ -34,7 +34,6 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.storage.Space;
-import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.ApiTokenName;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.CreateDatabase;
@@ -91,7 +90,7 @@ public final class Control {
   private final Policy policy;
   private final NodeNames names;
   private final Witness witness;
-  private BiConsumer<String, Database> onExpired = (_, _) -> {};
+  private DeleteListener deleteListener = (_, _, _) -> {};
   private @Nullable Standby standby;
   private @Nullable ActiveSequencer active;
   private @Nullable Epoch lastTerm;
@@ -181,9 +180,8 @@ public final class Control {
     trimmer.keepForBackup();
   }
 
-  /** The listener hears of each database that this node expires, with its account's slug. */
-  public void onExpired(BiConsumer<String, Database> listener) {
-    this.onExpired = listener;
+  public void onOwnDelete(DeleteListener listener) {
+    this.deleteListener = listener;
   }
 
   /** Where the shards are, by this node's own copy of the catalog. */
@@ -298,7 +296,7 @@ public final class Control {
       active =
           new ActiveSequencer(
               epoch, sequencer, births, operationsPerSecond, policy, witness::sighting);
-      active.start(storeHorizon, onExpired);
+      active.start(storeHorizon, deleteListener);
       hold.complete(null);
     });
   }

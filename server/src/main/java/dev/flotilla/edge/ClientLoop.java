@@ -54,6 +54,7 @@ public final class ClientLoop {
             ? null
             : queries.deliveries.port.openOn(context.loop());
     this.meter = new QueryMeter(context);
+    edge.meters.add(meter);
   }
 
   public Budget budget() {

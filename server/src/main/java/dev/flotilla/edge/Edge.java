@@ -8,6 +8,7 @@ import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.edge.manage.WaitTally;
 import dev.flotilla.edge.query.Deliveries;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
@@ -15,6 +16,10 @@ import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.status.Waits;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** Everything that an edge serves, as typed calls. Use it on the loop only. */
 public final class Edge {
@@ -27,6 +32,7 @@ public final class Edge {
   private final Subscriptions subscriptions;
   private final Management management;
   final Budget.Pool budgetPool;
+  final List<QueryMeter> meters = new CopyOnWriteArrayList<>();
   private final Budget budget;
 
   public Edge(
@@ -64,6 +70,14 @@ public final class Edge {
   public void forgetRoutesAndTokens() {
     locator.forgetAll();
     tokens.forgetVerified();
+  }
+
+  /** Asks each of its client loops. Any thread may call it. */
+  public CompletableFuture<Waits> sampleWaits() {
+    List<CompletableFuture<Waits>> parts = meters.stream().map(QueryMeter::sample).toList();
+    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
+        .thenApply(
+            _ -> WaitTally.of(parts.stream().map(CompletableFuture::join).toList()).summary());
   }
 
   public NodeContext context() {

@@ -2,15 +2,19 @@ package dev.flotilla.edge;
 
 import dev.flotilla.edge.manage.Latencies;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.status.Waits;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Timer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** Counts an edge's queries and times them, whether they came over HTTP or a WebSocket. */
 final class QueryMeter {
+  private final RecentQueries recent = new RecentQueries();
   private final Loop loop;
   private final Timer waits;
   private final Counter refused;
@@ -27,13 +31,23 @@ final class QueryMeter {
     this.failed = context.metrics().counter("flotilla.edge.query.errors", "kind", "failed");
   }
 
-  void onAnswer(long startNanos) {
-    waits.record(loop.nanoTime() - startNanos, TimeUnit.NANOSECONDS);
+  /** Gives the number under which to report its end. */
+  int onStart(Tenant tenant, long nowNanos) {
+    return recent.onStart(tenant, nowNanos);
+  }
+
+  void onAnswer(int query) {
+    waits.record(recent.onEnd(query, loop.nanoTime()), TimeUnit.NANOSECONDS);
+  }
+
+  /** For any thread. */
+  CompletableFuture<Waits> sample() {
+    return CompletableFuture.supplyAsync(() -> recent.tally(loop.nanoTime()).summary(), loop);
   }
 
   /** A caller's own mistakes say nothing about the fleet. */
-  void onFailure(long startNanos, Failure failure) {
-    onAnswer(startNanos);
+  void onFailure(int query, Failure failure) {
+    onAnswer(query);
     int status = failure.code().httpStatus();
     if (status == 429) {
       refused.increment();

@@ -47,7 +47,8 @@ final class LoadSampler {
             .setDiskFreeBytes(disk.getUsableSpace())
             .setDiskBytes(disk.getTotalSpace())
             .setAwakeDatabases(gauge("flotilla.objects.awake"))
-            .setConnections(gauge("flotilla.edge.connections"));
+            .setConnections(gauge("flotilla.edge.connections"))
+            .setRunningQueries(gauge("flotilla.sql.workers.busy"));
     for (Timer waits : metrics.find("flotilla.edge.query").timers()) {
       double below = 0;
       for (CountAtBucket bucket : waits.takeSnapshot().histogramCounts()) {

@@ -239,7 +239,8 @@ public final class Node {
     HomeCore.keepNodeLoop(loop);
     roles.replicas().ifPresent(this::measureCpuFor);
     probeLag(metrics.timer("flotilla.loop.lag"));
-    NodeMonitor monitor = new NodeMonitor(context, roles::status, tempDir, tlsContexts);
+    NodeMonitor monitor =
+        new NodeMonitor(context, roles::status, roles.edge().orElse(null), tempDir, tlsContexts);
     monitor.start();
     loop.execute(() -> roles.describeWith(monitor::describe));
     if (self.has(Role.EDGE)) {

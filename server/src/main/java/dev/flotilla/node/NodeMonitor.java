@@ -1,9 +1,12 @@
 package dev.flotilla.node;
 
+import dev.flotilla.edge.Edge;
+import dev.flotilla.edge.manage.Latencies;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.wire.status.Load;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
+import dev.flotilla.wire.status.Waits;
 import io.micrometer.core.instrument.Gauge;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,25 +17,30 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Watches a node from a thread of its own, and keeps its load and its status ready as gauges. */
 final class NodeMonitor {
-  private static final Duration PERIOD = Duration.ofSeconds(2);
+  private static final Duration PERIOD = Latencies.WINDOW;
   private static final Duration TIME_TO_FIND_PEERS = Duration.ofSeconds(30);
 
   private final NodeContext context;
   private final Supplier<NodeStatus> roles;
   private final LoadSampler sampler;
   private final CertificateWatch certificates;
+  private final @Nullable Edge edge;
   private volatile Load load;
+  private volatile Waits waits = Waits.getDefaultInstance();
   private volatile NodeStatus status = NodeStatus.getDefaultInstance();
 
   /** {@code roles} is called on the loop. */
   NodeMonitor(
       NodeContext context,
       Supplier<NodeStatus> roles,
+      @Nullable Edge edge,
       Path dataDir,
       CertificateWatch certificates) {
+    this.edge = edge;
     this.certificates = certificates;
     this.context = context;
     this.roles = roles;
@@ -55,6 +63,7 @@ final class NodeMonitor {
             it.getReplicasList().stream().filter(each -> each.getRole().equals("halted")).count());
     gauge("flotilla.usage.waiting.seconds", it -> it.getUsageLagMillis() / 1e3);
     gauge("flotilla.backup.lag.seconds", it -> it.getBackupLagMillis() / 1e3);
+    gauge("flotilla.edge.longest.wait.seconds", _ -> waits.getOldestMillis() / 1e3);
     gauge("flotilla.disk.free.bytes", _ -> load.getDiskFreeBytes());
     gauge("flotilla.disk.size.bytes", _ -> load.getDiskBytes());
     Executors.newSingleThreadScheduledExecutor(
@@ -65,7 +74,7 @@ final class NodeMonitor {
 
   void describe(NodeStatus.Builder status) {
     status
-        .setLoad(load)
+        .setLoad(load.toBuilder().setWaits(waits))
         .addAllWarnings(certificates.warnings())
         .addAllStuck(certificates.expired());
   }
@@ -108,6 +117,9 @@ final class NodeMonitor {
   private void sample() {
     certificates.refresh();
     load = sampler.sample();
+    if (edge != null) {
+      edge.sampleWaits().thenAccept(latest -> waits = latest);
+    }
     ask().thenAccept(latest -> status = latest);
   }
 

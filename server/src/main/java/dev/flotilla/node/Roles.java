@@ -154,7 +154,7 @@ public final class Roles {
             services.catalog().get(),
             services.catalogOperationsPerSecond(),
             services.placement());
-    control.onExpired(
+    control.onOwnDelete(
         AuditLog.ofExpiries(context, new ShardClient(context, control.directory()))::addExpiry);
     control.start();
     handOvers.add(control::handOver);

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /**
@@ -46,6 +47,7 @@ public final class AccountDeletions {
   private final AccountCommands accounts;
   private final DatabaseCommands databases;
   private final Set<Long> underWay = new HashSet<>();
+  private BiConsumer<String, Database> onDeleted = (_, _) -> {};
 
   public AccountDeletions(
       Epoch epoch,
@@ -61,8 +63,12 @@ public final class AccountDeletions {
     this.databases = databases;
   }
 
-  /** Takes up the deletions that earlier sequencers began. */
-  public void resume() {
+  /**
+   * Takes up the deletions that earlier sequencers began. The listener hears of each database, with
+   * its slug.
+   */
+  public void resume(BiConsumer<String, Database> listener) {
+    onDeleted = listener;
     epoch.after(
         map.accountsBeingDeleted(),
         entries -> entries.forEach(entry -> empty(entry.getAccount().getId())));
@@ -119,15 +125,21 @@ public final class AccountDeletions {
         });
   }
 
-  private CompletableFuture<Boolean> delete(Database database) {
+  private CompletableFuture<Void> delete(Database database) {
     DeleteDatabase delete =
         DeleteDatabase.newBuilder()
             .setAccount(database.getAccount())
             .setName(database.getName())
             .setDespiteProtection(true)
             .build();
+    String slug = entryOf(database.getAccount()).getAccount().getSlug();
     return this.<DeletedDatabase>attempt(
-        database.getAccount(), request -> databases.delete(request, delete));
+            database.getAccount(), request -> databases.delete(request, delete))
+        .thenAccept(isDeleted -> {
+          if (isDeleted) {
+            onDeleted.accept(slug, database);
+          }
+        });
   }
 
   private CompletableFuture<Boolean> delete(Group group) {

@@ -6,6 +6,7 @@ import dev.flotilla.edge.api.hrana.HranaEndpoints;
 import dev.flotilla.edge.api.hrana.KnownEndpoints;
 import dev.flotilla.edge.api.rest.AccountApi;
 import dev.flotilla.edge.api.rest.ApiTokenApi;
+import dev.flotilla.edge.api.rest.BusiestApi;
 import dev.flotilla.edge.api.rest.CacheApi;
 import dev.flotilla.edge.api.rest.CheckpointApi;
 import dev.flotilla.edge.api.rest.DatabaseApi;
@@ -46,6 +47,7 @@ public final class Api {
     new WatchApi(context, edge.management(), edge.shards(), edge.queries().deliveries.port)
         .addTo(routes);
     new SearchApi(edge.management()).addTo(routes);
+    new BusiestApi(edge.management()).addTo(routes);
     new OperatorApi(edge.management()).addTo(routes);
     new MoveApi(edge.management()).addTo(routes);
     new NodeApi(edge.management()).addTo(routes);

@@ -98,13 +98,14 @@ public final class AuditLog {
   }
 
   /** It reads like the call that would have deleted the database, so the same filters find it. */
-  public void addExpiry(String organization, Database database) {
+  public void addExpiry(String organization, Database database, boolean isWithAccount) {
     add(
         AuditEntry.newBuilder()
             .setCaller(Caller.EXPIRY)
             .setMethod("DELETE")
             .setPath("/v1/organizations/" + organization + "/databases/" + database.getName())
             .setOrganization(organization)
+            .putAllDetails(isWithAccount ? Map.of("with_organization", "true") : Map.of())
             .setStatus(200));
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import com.google.common.collect.ImmutableMap;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.protocol.RoutingCalls;
@@ -13,12 +14,12 @@ import dev.flotilla.wire.routing.AccountView;
 import dev.flotilla.wire.search.AccountSearch;
 import dev.flotilla.wire.search.DatabaseSearch;
 import dev.flotilla.wire.search.Found;
-import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.search.FullestQuery;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.UsageQuery;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -54,17 +55,27 @@ public final class Finder {
         .thenApply(parts ->
             FullestAccounts.of(
                 parts.stream().flatMap(part -> part.getSharesList().stream()), limit))
-        .thenCompose(fullest -> all(fullest.getSharesList().stream().map(this::account)));
+        .thenCompose(
+            fullest -> all(fullest.getSharesList().stream().map(it -> account(it.getAccount()))));
+  }
+
+  /** By id. One that cannot be looked up now has an empty slug. */
+  public CompletableFuture<Map<Long, String>> slugs(Stream<Long> accounts) {
+    return all(accounts
+            .distinct()
+            .map(id ->
+                account(id)
+                    .handle((found, _) -> Map.entry(id, found == null ? "" : found.getSlug()))))
+        .thenApply(ImmutableMap::copyOf);
   }
 
   public CompletableFuture<List<AccountWithUsage>> withUsage(List<Account> accounts) {
     return all(accounts.stream().map(this::withUsage));
   }
 
-  private CompletableFuture<Account> account(Fullest.Share share) {
+  private CompletableFuture<Account> account(long id) {
     return reads
-        .fromRouting(
-            RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(share.getAccount()).build())
+        .fromRouting(RoutingCalls.ACCOUNT, AccountQuery.newBuilder().setId(id).build())
         .thenApply(AccountView::getAccount);
   }
 

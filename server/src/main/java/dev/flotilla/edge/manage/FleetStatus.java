@@ -1,5 +1,6 @@
 package dev.flotilla.edge.manage;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param changes one sentence for each change of nodes or shards that is under way
  * @param quarantined one sentence for each database whose SQL crashed a host
  * @param warnings one sentence for each thing that will stop working unless an operator acts
+ * @param busiest has a call of its own, which looks up their organizations
  * @param backedUpAsOf the backup has all that was acknowledged by then, if that is known
  */
 public record FleetStatus(
@@ -29,7 +31,8 @@ public record FleetStatus(
     LoadSummary load,
     List<SiteState> sites,
     List<NodeState> nodes,
-    List<ShardState> shards) {
+    List<ShardState> shards,
+    @JsonIgnore BusiestDatabases busiest) {
 
   /**
    * How far an upgrade has come.

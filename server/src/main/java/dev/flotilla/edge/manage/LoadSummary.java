@@ -29,7 +29,10 @@ public record LoadSummary(
     long diskFreeBytes,
     long diskBytes,
     long awakeDatabases,
-    long connections) {
+    long connections,
+    long waitingQueries,
+    double longestWaitMillis,
+    long runningQueries) {
 
   static LoadSummary of(Collection<NodeStatus> reports) {
     List<Load> loads = reports.stream().map(NodeStatus::getLoad).toList();
@@ -56,7 +59,13 @@ public record LoadSummary(
         loads.stream().mapToLong(Load::getDiskFreeBytes).sum(),
         loads.stream().mapToLong(Load::getDiskBytes).sum(),
         loads.stream().mapToLong(Load::getAwakeDatabases).sum(),
-        loads.stream().mapToLong(Load::getConnections).sum());
+        loads.stream().mapToLong(Load::getConnections).sum(),
+        loads.stream()
+            .flatMap(it -> it.getWaits().getWaitingByAgeList().stream())
+            .mapToLong(Integer::longValue)
+            .sum(),
+        max(loads, it -> it.getWaits().getOldestMillis()),
+        loads.stream().mapToLong(Load::getRunningQueries).sum());
   }
 
   private static double sum(List<Load> loads, ToDoubleFunction<Load> part) {

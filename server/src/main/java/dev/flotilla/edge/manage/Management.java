@@ -9,7 +9,10 @@ import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.FleetLevel;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.usage.Quotas;
+import dev.flotilla.wire.usage.Standing;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Management {
   private static final int ACCEPT_PUSHES_LEVEL = 6;
 
+  private final Loop loop;
   private final FleetLevel level;
 
   private final AdminToken adminToken;
@@ -45,6 +49,7 @@ public final class Management {
       AccountCache cache,
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
+    this.loop = context.loop();
     this.level = context.level();
     this.adminToken = adminToken;
     this.tokens = tokens;
@@ -98,6 +103,14 @@ public final class Management {
       throw Code.BAD_REQUEST.because(
           field + " can be used once the operator has run `flotilla fleet upgrade --finalize`");
     }
+  }
+
+  /** The name of a monthly quota that the account has used up, by what this edge last heard. */
+  public Optional<String> usedUpQuota(long account) {
+    return Optional.ofNullable(quotas.standing(account))
+        .map(Standing::getExcess)
+        .filter(excess -> excess.getUntilMillis() > loop.wallMillis())
+        .map(excess -> excess.getQuota().isEmpty() ? "rows_written" : excess.getQuota());
   }
 
   /** By what this edge last heard. */

@@ -103,7 +103,8 @@ final class Reports {
         LoadSummary.of(reports.values()),
         sites(),
         nodes,
-        shards);
+        shards,
+        BusiestDatabases.of(reports));
   }
 
   /** The reports by node, in the topology's order. */

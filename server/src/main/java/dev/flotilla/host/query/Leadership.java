@@ -55,6 +55,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HandedStreams;
+import dev.flotilla.wire.status.BusyDatabase;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -237,6 +238,10 @@ public final class Leadership {
   /** Reports every total of a ledger shard again, since it may have lost some. */
   public void recount(int ledgerShard) {
     totals.reportAll(ledgerShard);
+  }
+
+  public List<BusyDatabase> busiest() {
+    return load.busiest();
   }
 
   /** For the placer. */

@@ -351,7 +351,7 @@ public final class Billing implements LeaderFeature {
     Database database = activity.database();
     Served served = activity.take();
     hot.onAnswers(database.getRoute(), served.requests(), served.rowsRead());
-    load.onRequests(database.getRoute().getSequence(), served.requests());
+    load.onServed(database, served);
     reads.add(database, served);
     quotas.onUsed(database);
   }

@@ -8,14 +8,18 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
+import dev.flotilla.limits.Served;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.move.DatabaseLoad;
 import dev.flotilla.wire.move.ShardLoad;
+import dev.flotilla.wire.status.BusyDatabase;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,10 +33,32 @@ public final class LoadMeter implements LeaderFeature {
   private static final int LISTED = 4;
   private static final Duration WINDOW = Duration.ofSeconds(4);
 
+  private static final Comparator<Work> BY_REQUESTS = comparingLong(it -> it.requests);
   private static final int LISTED_DISTANT = 32;
 
   /** A smaller shard fits anywhere, so its tables are not measured. */
   private static final long MEASURED_FROM_BYTES = 64 << 20;
+
+  private static final class Work {
+    final Database database;
+    long requests;
+    long cpuMicros;
+
+    Work(Database database) {
+      this.database = database;
+    }
+
+    BusyDatabase over(double seconds) {
+      return BusyDatabase.newBuilder()
+          .setAccount(database.getAccount())
+          .setName(database.getName())
+          .setId(database.getRoute().getId())
+          .setShard(database.getRoute().getShard())
+          .setRequestsPerSecond(requests / seconds)
+          .setBusyCores(cpuMicros / 1e6 / seconds)
+          .build();
+    }
+  }
 
   public final Origins origins;
   private final NodeContext context;
@@ -44,8 +70,9 @@ public final class LoadMeter implements LeaderFeature {
   private long tableBytes;
 
   /** By sequence number. */
-  private final Map<Long, Long> byDatabase = new HashMap<>();
+  private final Map<Long, Work> byDatabase = new HashMap<>();
 
+  private List<BusyDatabase> busiest = List.of();
   private List<ObjectRecord> largest = List.of();
   private ShardLoad lastWindow = ShardLoad.getDefaultInstance();
 
@@ -57,10 +84,18 @@ public final class LoadMeter implements LeaderFeature {
     this.windowStartNanos = clock.nanoTime();
   }
 
-  void onRequests(long sequence, long count) {
-    requests += count;
-    origins.onAnswers(sequence, count);
-    byDatabase.merge(sequence, count, Long::sum);
+  void onServed(Database database, Served served) {
+    long sequence = database.getRoute().getSequence();
+    requests += served.requests();
+    origins.onAnswers(sequence, served.requests());
+    Work work = byDatabase.computeIfAbsent(sequence, _ -> new Work(database));
+    work.requests += served.requests();
+    work.cpuMicros += served.cpuMicros();
+  }
+
+  /** For operators. */
+  public List<BusyDatabase> busiest() {
+    return busiest;
   }
 
   public void onSwept(List<ObjectRecord> records) {
@@ -91,7 +126,7 @@ public final class LoadMeter implements LeaderFeature {
     List<ObjectRecord> hottest =
         movable(
             byDatabase.entrySet().stream()
-                .collect(Comparators.greatest(LISTED, Map.Entry.comparingByValue()))
+                .collect(Comparators.greatest(LISTED, Map.Entry.comparingByValue(BY_REQUESTS)))
                 .stream()
                 .map(Map.Entry::getKey));
     largest = movable(largest.stream().map(ObjectRecords::sequenceOf));
@@ -110,6 +145,10 @@ public final class LoadMeter implements LeaderFeature {
                 .ifPresent(record ->
                     load.addDistant(loadOf(record, seconds).toBuilder().setUsersSite(site))));
     lastWindow = load.build();
+    busiest =
+        Busiest.among(byDatabase.values(), BY_REQUESTS, comparingLong(it -> it.cpuMicros)).stream()
+            .map(it -> it.over(seconds))
+            .toList();
     windowStartNanos += elapsedNanos;
     requests = 0;
     byDatabase.clear();
@@ -136,7 +175,8 @@ public final class LoadMeter implements LeaderFeature {
   }
 
   private DatabaseLoad loadOf(ObjectRecord record, double seconds) {
-    long count = byDatabase.getOrDefault(sequenceOf(record), 0L);
+    Work work = byDatabase.get(sequenceOf(record));
+    long count = work == null ? 0 : work.requests;
     return DatabaseLoad.newBuilder()
         .setAccount(record.getDatabase().getAccount())
         .setName(record.getDatabase().getName())

@@ -61,8 +61,7 @@ public final class SearchApi {
     return found.thenCompose(page ->
         finder
             .withUsage(page.getAccountsList())
-            .thenApply(
-                all -> page("organizations", all.stream().map(SearchApi::view).toList(), page)));
+            .thenApply(all -> page("organizations", all.stream().map(this::view).toList(), page)));
   }
 
   private CompletableFuture<Found> fullest(ApiCall call) {
@@ -117,8 +116,9 @@ public final class SearchApi {
     return Views.forOperator(database).put("organization", slug);
   }
 
-  private static ObjectNode view(Finder.AccountWithUsage found) {
+  private ObjectNode view(Finder.AccountWithUsage found) {
     return Views.account(found.account())
+        .put("quota_used_up", management.usedUpQuota(found.account().getId()).orElse(null))
         .putPOJO("usage", found.usage().map(Views::usage).orElse(null));
   }
 
