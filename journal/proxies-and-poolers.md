@@ -10,6 +10,7 @@ A study put real nginx, HAProxy and PgBouncer around a fleet, and ran Turso's dr
 | A pooler lends a session for one transaction | No named statements. The three settings go ahead of each statement with `set_config(…, true)`, in the same implicit transaction and round trip. | `BEGIN; SET LOCAL …; COMMIT` around each append: a second round trip, and a paused sequencer would hold a lock. Settings of the role: they need a right that the manual does not ask for. |
 | Go's pool sends no `ROLLBACK` after a failed `COMMIT` | A refused lone `COMMIT` ends the lost transaction. Its baton still accepts one `ROLLBACK`. | Plain autocommit. The JavaScript driver's `transaction()` sends a `ROLLBACK` outside any `try`, so "no transaction is active" would have hidden `OUTCOME_UNKNOWN`. |
 | Python's driver sends `:a` for `@a` | Another prefix counts only if the parameter would get nothing, and if exactly one name fits. | Matching all names without prefixes, which changes the answer of calls that work today. |
+| libSQL turns to gRPC for good if its first call gets a 403 | That call succeeds despite a refusal that may pass, and the next one gets it. | Sparing it every 403, as I first did. That broke the promise that a token for tables gets one, which the checker noticed. |
 | A name that no client can use | `fleet init` and `fleet apply` refuse a new one. A running fleet keeps its own. | Refusing it in the fleet file, which would stop nodes of 0.5.0 at their upgrade. |
 
 `PostgresBehindPoolerTest` reads `synchronous_commit` in a deferred trigger, so at the commit itself, on a server that has it off. It sends `DISCARD ALL` between appends.

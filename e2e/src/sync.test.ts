@@ -1,7 +1,9 @@
 import { createClient } from "@libsql/client";
 import { connect } from "@tursodatabase/sync";
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { cp, readFile, stat, writeFile } from "node:fs/promises";
+import { get, type IncomingMessage } from "node:http";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Worker } from "node:worker_threads";
@@ -415,5 +417,11 @@ describe("sync", () => {
       );
       assertError(await call(database.url() + path, { method, token }), 403, /block_reads/);
     }
+    // As libSQL asks, with no other header.
+    const headers = { authorization: `Bearer ${reader.token}` };
+    const [info] = (await once(get(`${database.url()}info`, { headers }), "response")) as [
+      IncomingMessage,
+    ];
+    assert.equal(info.resume().statusCode, 403);
   });
 });

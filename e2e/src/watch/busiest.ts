@@ -128,7 +128,7 @@ describe("the console", () => {
         assert.match(await page.locator(".verdict").innerText(), /^Queries wait for a leader/);
       }
       step = 0;
-      await page.getByText("Queries fail on 1 of").waitFor();
+      await page.locator(".verdict").getByText("Queries fail on 1 of").waitFor();
     }));
 
   it("fits the nodes' table into 1,280 pixels", () =>

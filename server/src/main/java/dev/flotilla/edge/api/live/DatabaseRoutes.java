@@ -11,21 +11,16 @@ import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Address;
 import dev.flotilla.edge.query.Queries;
-import dev.flotilla.runtime.Failure;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** A table of calls that lie below a database's URL, and take a token that can query it. */
 final class DatabaseRoutes {
   /** One request, with the segments that stand for its endpoint's placeholders. */
   record Asked(RequestHead request, Access access, Map<String, String> placeholders) {}
-
-  private record Call(
-      Function<Asked, Handler> serve, BiFunction<RequestHead, Failure, Handler> refuse) {}
 
   /** A browser's {@code EventSource} can set no header, so some calls take the token like this. */
   static final String TOKEN_PARAMETER = "auth_token";
@@ -35,7 +30,7 @@ final class DatabaseRoutes {
 
   private final Urls urls;
   private final Queries queries;
-  private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
+  private final Map<Endpoint, Function<Asked, Handler>> calls = new LinkedHashMap<>();
 
   DatabaseRoutes(Edge edge) {
     this.urls = new Urls(edge.settings());
@@ -43,20 +38,7 @@ final class DatabaseRoutes {
   }
 
   void add(Endpoint endpoint, Function<Asked, Handler> serve) {
-    add(
-        endpoint,
-        serve,
-        (_, refusal) -> {
-          throw refusal;
-        });
-  }
-
-  /** {@code refuse} answers a request that is refused by its head alone, as for its token. */
-  void add(
-      Endpoint endpoint,
-      Function<Asked, Handler> serve,
-      BiFunction<RequestHead, Failure, Handler> refuse) {
-    calls.put(endpoint, new Call(serve, refuse));
+    calls.put(endpoint, serve);
   }
 
   /** Empty if the path is not one of these calls'. */
@@ -84,13 +66,9 @@ final class DatabaseRoutes {
     if (token.isEmpty() && endpoint.parameters().contains(TOKEN_PARAMETER)) {
       token = request.parameter(TOKEN_PARAMETER).orElse("");
     }
-    Call call = requireNonNull(calls.get(endpoint));
-    try {
-      Access access = queries.authorize(token, address);
-      endpoint.check(request);
-      return call.serve().apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
-    } catch (Failure refusal) {
-      return call.refuse().apply(request, refusal);
-    }
+    Access access = queries.authorize(token, address);
+    endpoint.check(request);
+    return requireNonNull(calls.get(endpoint))
+        .apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
   }
 }

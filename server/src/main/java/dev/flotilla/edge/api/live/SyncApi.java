@@ -55,10 +55,7 @@ final class SyncApi {
   }
 
   void addTo(DatabaseRoutes routes) {
-    routes.add(
-        Endpoint.get("/info"),
-        asked -> onNodeLoop(asked, _ -> info(asked)),
-        (request, refusal) -> Handler.of(generationDespite(request, refusal)));
+    routes.add(Endpoint.get("/info"), asked -> onNodeLoop(asked, _ -> info(asked)));
     routes.add(
         Endpoint.get("/export/{generation}"), asked -> onNodeLoop(asked, _ -> export(asked)));
     routes.add(Endpoint.get(FRAMES), asked -> onNodeLoop(asked, _ -> frames(asked)));
@@ -98,8 +95,8 @@ final class SyncApi {
 
   /**
    * A client that is refused a generation turns to gRPC for good, so a refusal that may pass is
-   * left to its next call. For libSQL, which sends neither of the usual headers, so is any but a
-   * 401.
+   * left to its next call. For libSQL, which sends neither of the usual headers, so is a 403 or a
+   * 404 that rests on the database, and not on the token alone.
    */
   private Response generationDespite(RequestHead request, Failure refusal) {
     boolean isLibsql = request.header("user-agent").isEmpty() && request.header("accept").isEmpty();
@@ -110,7 +107,7 @@ final class SyncApi {
     return newGeneration();
   }
 
-  /** Each replica gets one of its own, by which it is known from then on. Any loop may ask. */
+  /** Each replica gets one of its own, by which it is known from then on. */
   private Response newGeneration() {
     return Response.json(
         Map.of("current_generation", context.random().nextInt(1, MAX_FIRST_GENERATION)));
