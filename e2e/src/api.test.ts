@@ -4,6 +4,7 @@ import "./api/tokens.js";
 import "./api/api-tokens.js";
 import "./api/narrow-tokens.js";
 import "./api/clients.js";
+import "./api/failed-commits.js";
 import "./api/native-libsql.js";
 import "./api/protocol.js";
 import "./api/older-clients.js";

@@ -2,6 +2,8 @@ import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
 import { after, afterEach, it, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
+import { LAUNCHER } from "../support/cluster.js";
+import { run } from "../support/command.js";
 import { eventually, sleep } from "../support/wait.js";
 import { create, createVolumes, helm, importImage, kubectl, NAMESPACE, secret } from "./cluster.js";
 import { CheckedWrites, Service } from "./service.js";
@@ -11,6 +13,7 @@ const LONGEST_WAIT_MS = 2_000;
 const DATABASES = 12;
 
 interface Status {
+  stuck: string[];
   nodes: { name: string; state: string }[];
   shards: { members: string[] }[];
 }
@@ -172,3 +175,40 @@ step(
     assert.match(await eventually(() => flotilla("status")), /Nothing is stuck/);
   },
 );
+
+it("the status names a node that runs in two pods", async () => {
+  assert.ok(!hasFailed, "an earlier step failed");
+  await writes?.stop();
+  const set = JSON.parse(await kubectl("get", "statefulset", "db-c-0", "-o", "json")) as {
+    spec: { template: { spec: { volumes: { name: string }[] } } };
+  };
+  const { spec } = set.spec.template;
+  const volumes = spec.volumes.map((it) => ("secret" in it ? it : { name: it.name, emptyDir: {} }));
+  await create({
+    apiVersion: "v1",
+    kind: "Pod",
+    metadata: { name: "twin" },
+    spec: { ...spec, volumes },
+  });
+
+  await eventually(async () => {
+    assert.match((await status()).stuck.join(), /node c-0 runs twice, at 10\.88\.\S+ and 10\.88\./);
+  });
+});
+
+it("the budget follows a container's limit, under either version of cgroups", async () => {
+  // In a mount namespace of its own, with a file that stands for the kernel's.
+  const script = `mount -t tmpfs tmpfs /sys/fs/cgroup && mkdir /sys/fs/cgroup/memory &&
+    echo "$2" >"/sys/fs/cgroup/$1" && exec "$0" node --help`;
+  const env = { FLOTILLA_MEMORY_MIB: "container", FLOTILLA_JAVA_OPTS: "-XshowSettings:properties" };
+  for (const [file, limit, expected] of [
+    ["memory.max", `${6 * 2 ** 30}`, /memory\.mib = 6144/],
+    ["memory.max", "max", /memory\.mib = 4096/],
+    ["memory.max", `${2 ** 30}`, /4096 or more/],
+    ["memory/memory.limit_in_bytes", `${5 * 2 ** 30}`, /memory\.mib = 5120/],
+    ["memory/memory.limit_in_bytes", "9223372036854771712", /memory\.mib = 4096/],
+  ] as const) {
+    const command = ["--mount", "sh", "-c", script, LAUNCHER, file, limit];
+    assert.match((await run(command, { program: "unshare", env })).stderr, expected);
+  }
+});

@@ -70,12 +70,22 @@ public final class LostTransaction {
 
   /** Whether its first statement is a {@code ROLLBACK} by itself. */
   public static boolean beginsWithRollback(Buffer requests) {
-    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance(), "");
+    LostTransaction lost = afterFirstOf(requests);
+    return lost.ended && !lost.closed;
+  }
+
+  /** Whether its first statement is a {@code COMMIT} by itself. */
+  public static boolean beginsWithCommit(Buffer requests) {
+    return BatonMarks.isAfterFailedCommit(afterFirstOf(requests).baton);
+  }
+
+  private static LostTransaction afterFirstOf(Buffer requests) {
+    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance(), BatonMarks.lost(""));
     WireReader all = new WireReader().open(requests);
     if (all.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
       var _ = lost.respond(new WireReader().enter(all));
     }
-    return lost.ended && !lost.closed;
+    return lost;
   }
 
   private StreamResult respond(WireReader request) {

@@ -10,6 +10,7 @@ import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.EncodedResult;
+import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
@@ -84,7 +85,9 @@ final class QueryBodies {
             respond(
                 endpoint,
                 requests,
-                libsql == null || !takesUrl(endpoint) ? result : finish(endpoint, libsql, result)))
+                libsql == null
+                    ? endFailedCommit(endpoint, requests, result)
+                    : takesUrl(endpoint) ? finish(endpoint, libsql, result) : result))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           if (libsql != null && !baton.isEmpty() && failure.code() == Code.STREAM_EXPIRED) {
@@ -98,6 +101,21 @@ final class QueryBodies {
                   failure)
               : failedFuture(failure);
         });
+  }
+
+  private Queries.Result endFailedCommit(
+      QueryEndpoint endpoint, Buffer requests, Queries.Result result) {
+    SqlError error =
+        QueryShortcut.takes(endpoint.format())
+            ? FailedCommit.in(requests, result.answer()).orElse(null)
+            : null;
+    if (error == null) {
+      return result;
+    }
+    String baton = EncodedResult.batonIn(result.answer());
+    clientLoop.close(endpoint.access(), baton);
+    Buffer answer = LostTransaction.answer(requests, error, BatonMarks.lost(baton));
+    return new Queries.Result(result.database(), result.servedBy(), answer);
   }
 
   private Queries.Result finish(

@@ -1,0 +1,58 @@
+package dev.flotilla.edge.api.hrana;
+
+import dev.flotilla.hrana.EncodedResult;
+import dev.flotilla.hrana.LostTransaction;
+import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.shard.Answer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Finds a tracked client's {@code COMMIT} that its host has failed for good, as for a limit. The
+ * host would then wait for a {@code ROLLBACK}, which Go's {@code database/sql} never sends.
+ */
+final class FailedCommit {
+  private static final int MAX_REQUEST_BYTES = 2_048;
+
+  private FailedCommit() {}
+
+  /**
+   * Its error, if the edge may treat it as a refusal of its own. It may not if the stream has more
+   * to lose than the transaction, or if SQLite would keep that open for another try.
+   */
+  static Optional<SqlError> in(Buffer requests, Buffer answer) {
+    BatonMarks marks = BatonMarks.in(EncodedResult.batonIn(answer));
+    if (marks.tracking() != BatonMarks.Tracking.IN_TRANSACTION
+        || marks.isTied()
+        || requests.size() > MAX_REQUEST_BYTES
+        || !onlyCommits(requests)) {
+      return Optional.empty();
+    }
+    StreamResult result = Records.parse(Answer.parser(), answer.toByteString()).getResults(0);
+    SqlError error =
+        result.hasError()
+            ? result.getError()
+            : result.getOk().getBatch().getResult().getStepErrorsMap().get(0);
+    return Optional.ofNullable(error)
+        .filter(it -> !it.getCode().matches("SQLITE_(BUSY|CONSTRAINT).*"));
+  }
+
+  /** All that follows the {@code COMMIT} is the one question or step that makes it tracked. */
+  private static boolean onlyCommits(Buffer requests) {
+    if (!LostTransaction.beginsWithCommit(requests)) {
+      return false;
+    }
+    List<StreamRequest> all =
+        Records.parse(PipelineRequest.parser(), requests.toByteString()).getRequestsList();
+    return all.stream()
+            .mapToInt(it -> it.hasBatch() ? it.getBatch().getBatch().getStepsCount() : 1)
+            .sum()
+        == 2;
+  }
+}
