@@ -37,7 +37,10 @@ public final class LoadMeter implements LeaderFeature {
   private static final int LISTED_DISTANT = 32;
 
   /** A smaller shard fits anywhere, so its tables are not measured. */
-  private static final long MEASURED_FROM_BYTES = 64 << 20;
+  private static final long MEASURED_FROM_BYTES = 16 << 20;
+
+  /** Tables are compressed, but pages that are not shared seldom by more than this. */
+  private static final int COMPRESSION = 2;
 
   private static final class Work {
     final Database database;
@@ -111,9 +114,17 @@ public final class LoadMeter implements LeaderFeature {
   public ShardLoad load() {
     return lastWindow.toBuilder()
         .setShard(state.records.shard())
-        .setBytes(state.summary().getBytes())
+        .setBytes(storedBytes())
         .setTableBytes(tableBytes)
         .build();
+  }
+
+  /** Its databases' sizes count a page once for each branch, and moving them would copy it so. */
+  private long storedBytes() {
+    long sizes = state.summary().getBytes();
+    return tableBytes == 0
+        ? sizes
+        : Math.min(sizes, COMPRESSION * tableBytes + MEASURED_FROM_BYTES);
   }
 
   @Override

@@ -14,11 +14,23 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Hashes this node's copies of shards at their scrub entries, slowly and one at a time. */
+/**
+ * Hashes this node's copies of shards at their scrub entries, one at a time. A hash holds a
+ * snapshot of the whole store, and with it the space of all that is deleted meanwhile. So one that
+ * would have to wait, or that nobody asks for, is given up, and its leader tries again later.
+ */
 public final class StateHashes {
-  /** The pause between two chunks. With chunks of 512 KiB, a node reads at most 10 MiB a second. */
-  private static final Duration PAUSE = Duration.ofMillis(50);
+  /** Between two chunks, unless a move waits. A node then reads at most 50 MiB a second. */
+  private static final Duration PAUSE = Duration.ofMillis(10);
+
+  private static final Duration MAX_WAIT = Duration.ofSeconds(2);
+
+  /** A leader asks once a second. */
+  private static final Duration MAX_UNASKED = Duration.ofSeconds(5);
+
+  private static final Duration LOOK = Duration.ofSeconds(1);
 
   private static final class Job {
     final Member member;
@@ -28,8 +40,12 @@ public final class StateHashes {
     final Set<ByteString> damaged = new HashSet<>();
     ByteString hash = ByteString.EMPTY;
     boolean isAwaited;
+    long steppedNanos;
+    long askedNanos;
 
-    Job(Member member, long index) {
+    Job(Member member, long index, long nowNanos) {
+      this.steppedNanos = nowNanos;
+      this.askedNanos = nowNanos;
       this.member = member;
       this.index = index;
       this.reader = member.reader();
@@ -45,6 +61,12 @@ public final class StateHashes {
   private final Map<Integer, Job> latest = new HashMap<>();
   private final Deque<Job> queue = new ArrayDeque<>();
 
+  /** The job whose chunk is being read. */
+  private @Nullable Job reading;
+
+  /** A step is under way, or due. */
+  private boolean isBusy;
+
   public StateHashes(NodeContext context, Tuning tuning) {
     this.context = context;
     this.chunkBytes = tuning.chunkBytes();
@@ -52,12 +74,37 @@ public final class StateHashes {
 
   /** The store must hold the shard's state as it is at {@code index}. */
   void start(Member member, long index) {
-    Job job = new Job(member, index);
+    Job job = new Job(member, index, context.loop().nanoTime());
     latest.put(member.shard(), job);
     queue.add(job);
-    if (queue.size() == 1) {
+    watch(job);
+    if (!isBusy) {
       step();
     }
+  }
+
+  private void watch(Job job) {
+    context
+        .loop()
+        .schedule(
+            LOOK,
+            () -> {
+              long now = context.loop().nanoTime();
+              boolean isUnwanted =
+                  now - job.askedNanos > MAX_UNASKED.toNanos()
+                      || (!job.isAwaited && now - job.steppedNanos > MAX_WAIT.toNanos());
+              if (job != reading && isUnwanted && queue.contains(job)) {
+                latest.remove(job.member.shard(), job);
+                end(job);
+              } else if (queue.contains(job)) {
+                watch(job);
+              }
+            });
+  }
+
+  private void end(Job job) {
+    queue.remove(job);
+    job.reader.close();
   }
 
   void forget(int shard) {
@@ -74,9 +121,12 @@ public final class StateHashes {
 
   /** The hash, which has no bytes until it is done; or nothing, if none was started there. */
   public Optional<ByteString> at(int shard, long index) {
-    return Optional.ofNullable(latest.get(shard))
-        .filter(job -> job.index == index)
-        .map(job -> job.hash);
+    Job job = latest.get(shard);
+    if (job == null || job.index != index) {
+      return Optional.empty();
+    }
+    job.askedNanos = context.loop().nanoTime();
+    return Optional.of(job.hash);
   }
 
   private boolean isEndedBy(Job job, StateReader.Step step) {
@@ -95,16 +145,24 @@ public final class StateHashes {
   }
 
   private void step() {
+    isBusy = !queue.isEmpty();
+    if (!isBusy) {
+      return;
+    }
     Job job = queue.stream().filter(it -> it.isAwaited).findFirst().orElse(queue.getFirst());
+    reading = job;
     Futures.on(
         context.loop(),
         job.reader.step(chunkBytes, job::add),
         step -> {
+          reading = null;
+          job.steppedNanos = context.loop().nanoTime();
           if (latest.get(job.member.shard()) != job || isEndedBy(job, step)) {
-            queue.remove(job);
-            job.reader.close();
+            end(job);
           }
-          if (!queue.isEmpty()) {
+          if (queue.stream().anyMatch(it -> it.isAwaited)) {
+            step();
+          } else {
             context.loop().schedule(PAUSE, this::step);
           }
         });

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.DamageSources;
@@ -21,10 +22,12 @@ import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +43,14 @@ public final class Scrubber {
   private static final Duration AWAITED_POLL = Duration.ofMillis(100);
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** After a scrub that took longer, routine ones rest this many times the excess, or a period. */
+  private static final Duration SHORT_SCRUB = Duration.ofSeconds(10);
+
+  private static final int REST_FACTOR = 8;
+
+  /** A scrub that a member has given up is tried again after this share of the usual wait. */
+  private static final int RETRY_SHARE = 8;
+
   private final NodeContext context;
   private final RaftDriver driver;
   private final long periodNanos;
@@ -53,6 +64,11 @@ public final class Scrubber {
   /** By shard, when each scrub that is under way began. */
   private final Map<Integer, Long> begunNanos = new HashMap<>();
 
+  /** Those of them that a move waited for at their start. */
+  private final Set<Integer> awaited = new HashSet<>();
+
+  private long restsUntilNanos;
+
   public Scrubber(NodeContext context, RaftDriver driver, Tuning tuning) {
     this.context = context;
     this.driver = driver;
@@ -65,7 +81,9 @@ public final class Scrubber {
    */
   public void tick(Collection<Member> members, long now) {
     // A member's disk may have hung, so a scrub holds the others up for one period at most.
-    boolean busy = begunNanos.values().stream().anyMatch(begun -> now - begun < periodNanos);
+    Set<Integer> underWay = Maps.filterValues(begunNanos, it -> now - it < periodNanos).keySet();
+    boolean isAnyAwaited = underWay.stream().anyMatch(awaited::contains);
+    boolean holdsRoutine = !underWay.isEmpty() || now < restsUntilNanos;
     Member next = null;
     long earliest = now;
     boolean isNextAwaited = false;
@@ -83,6 +101,7 @@ public final class Scrubber {
         due = ended == null ? now - 1 : ended + POLL.toNanos();
       }
       boolean goesFirst = isAwaited == isNextAwaited ? due < earliest : isAwaited && due < now;
+      boolean busy = isAwaited ? isAnyAwaited : holdsRoutine;
       if (!busy && goesFirst && !begunNanos.containsKey(member.shard()) && isReady(member)) {
         next = member;
         isNextAwaited = isAwaited;
@@ -90,6 +109,9 @@ public final class Scrubber {
       }
     }
     if (next != null) {
+      if (isNextAwaited) {
+        awaited.add(next.shard());
+      }
       begin(next, requireNonNull(next.leader()));
     }
   }
@@ -207,9 +229,14 @@ public final class Scrubber {
         return;
       }
       hasEnded = true;
-      begunNanos.remove(member.shard());
+      long excessNanos =
+          driver.now() - requireNonNull(begunNanos.remove(member.shard())) - SHORT_SCRUB.toNanos();
+      if (!awaited.remove(member.shard()) && excessNanos > 0) {
+        restsUntilNanos = driver.now() + Math.min(periodNanos, REST_FACTOR * excessNanos);
+      }
       endedNanos.put(member.shard(), driver.now());
-      dueNanos.put(member.shard(), driver.now() + drawWait());
+      boolean wasJudged = hashes.size() == voters.size();
+      dueNanos.put(member.shard(), driver.now() + drawWait() / (wasJudged ? 1 : RETRY_SHARE));
     }
   }
 }

@@ -6,11 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.flotilla.raft.Rig;
 import dev.flotilla.raft.Tally;
+import dev.flotilla.raft.driver.PeerCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.ScrubPoint;
 import dev.flotilla.wire.raft.SnapshotChunk;
+import dev.flotilla.wire.raft.StateHash;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -135,6 +140,66 @@ final class HealingTest {
     busy.moveTo(SHARD, List.of("a", "d", "e"));
 
     assertThat(Duration.ofNanos(busy.world.nanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  @Test
+  void aScrubThatAMoveWaitsForNeitherPausesNorWaitsForOneUnderWay() {
+    Rig large = Rig.ofThree(1, Rig.small(Duration.ofMinutes(1)));
+    large.found(1, "a", "b", "c");
+    fill(large, 1);
+    awaitScrubOf(large, 1);
+    fill(large, SHARD);
+
+    long start = large.world.nanos();
+    large.moveTo(SHARD, List.of("a", "d", "e"));
+
+    assertThat(Duration.ofNanos(large.world.nanos() - start)).isLessThan(Duration.ofSeconds(15));
+  }
+
+  @Test
+  void aScrubThatWouldHaveToWaitIsGivenUpAndTriedAgain() {
+    Rig large = Rig.ofThree(1, Rig.small(Duration.ofSeconds(10)));
+    large.found(1, "d", "b", "c");
+    fill(large, 1);
+    long index = awaitScrubOf(large, 1);
+    long waiting = awaitScrubOf(large, SHARD);
+    large.runSeconds(4);
+
+    assertThat(large.world.await(hashAt(large, 1, index)).getHash()).isEmpty();
+    assertThat(large.world.awaitFailure(hashAt(large, SHARD, waiting)))
+        .hasMessageContaining("missed");
+    double before = large.counter("a", "scrubs");
+    large.world.runUntil(() -> large.counter("a", "scrubs") > before);
+  }
+
+  /** Gives each copy keys that take a routine scrub 30 s. */
+  private static void fill(Rig rig, int shard) {
+    Batch keys = new Batch();
+    for (int i = 0; i < 3_000; i++) {
+      keys.put(Space.STATE, new Key().int32(shard).tag('z').int32(i).bytes(), new byte[1_000]);
+    }
+    Stream.of("a", "b", "c", "d")
+        .filter(node -> rig.tally(node, shard).isPresent())
+        .forEach(node -> rig.machine(node).disk().tamper(keys));
+  }
+
+  /** Gives the index of its next scrub, once that has begun. */
+  private static long awaitScrubOf(Rig rig, int shard) {
+    AtomicLong index = new AtomicLong();
+    rig.world
+        .network()
+        .observe(message -> {
+          if (message.body() instanceof ScrubPoint point && point.getShard() == shard) {
+            index.set(point.getIndex());
+          }
+        });
+    assertThat(rig.world.runUntil(() -> index.get() != 0, Duration.ofMinutes(2))).isTrue();
+    return index.get();
+  }
+
+  private static CompletableFuture<StateHash> hashAt(Rig rig, int shard, long index) {
+    ScrubPoint point = ScrubPoint.newBuilder().setShard(shard).setIndex(index).build();
+    return rig.world.context("e").network().call("b", PeerCalls.HASH, point, Duration.ofSeconds(1));
   }
 
   @Test
