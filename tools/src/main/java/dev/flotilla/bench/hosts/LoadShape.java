@@ -10,6 +10,9 @@ enum LoadShape {
   USUAL(36_000, 0.99, ImmutableList.of(1, 1, 1)),
   WIDE(200_000, 0.8, ImmutableList.of(1, 1, 1)),
   FULL(1_000, 0.99, ImmutableList.of(1, 1, 1)),
+  /** Databases of a real customer's sizes: see {@link #blocks}. */
+  SIZED(2_000, 0.8, ImmutableList.of(1, 1, 1)),
+
   /** The usual load, with every database at the first site. */
   LEADER(36_000, 0.99, ImmutableList.of(4, 3, 3)),
   /** The target's busiest region, which has the fleet's hottest database. */
@@ -21,6 +24,11 @@ enum LoadShape {
 
   /** It makes the mean of the sizes 5 MB. */
   private static final double SIZE_SKEW = 11.25;
+
+  /** Of a log-logistic spread with a median of 1 MB. It makes the mean about 3 MB. */
+  private static final double SIZE_SPREAD = 0.75;
+
+  private static final double MAX_MEGABYTES = 500;
 
   final int databases;
 
@@ -73,9 +81,15 @@ enum LoadShape {
     return workload;
   }
 
-  /** A full database has 1 to 50 MB, whatever its popularity. */
+  /** Whatever its popularity, a full database has 1 to 50 MB, and a sized one up to 500. */
   int blocks(int index) {
-    double megabytes = 1 + 49 * Math.pow(index * GOLDEN_RATIO % 1, SIZE_SKEW);
-    return this == FULL ? (int) (megabytes * 1e6 / App.BLOCK_BYTES) : 1;
+    double rank = index * GOLDEN_RATIO % 1;
+    double megabytes =
+        switch (this) {
+          case FULL -> 1 + 49 * Math.pow(rank, SIZE_SKEW);
+          case SIZED -> Math.min(MAX_MEGABYTES, Math.pow(rank / (1 - rank), SIZE_SPREAD));
+          default -> 0;
+        };
+    return Math.max(1, (int) (megabytes * 1e6 / App.BLOCK_BYTES));
   }
 }

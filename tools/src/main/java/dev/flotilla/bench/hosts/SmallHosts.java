@@ -44,7 +44,7 @@ public final class SmallHosts implements Callable<Integer> {
   @Parameters(
       index = "0",
       paramLabel = "LOAD",
-      description = "usual, wide, full, leader or region.")
+      description = "usual, wide, full, sized, leader or region.")
   String load = "";
 
   @Parameters(
