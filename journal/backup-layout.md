@@ -66,3 +66,35 @@ Sharing has a price: a part that rots in the store spoils every snapshot that na
 Parts end with a database's pages, and the manifest has each one's range of keys. So an idle database could later be served from the parts that a record names.
 
 ## Measurements
+
+Three hosts and a control node shared three cores of a machine whose load was over 60, so the counts mean more than the times. MinIO stood behind a proxy that counted. Each is one run.
+
+| Requests a minute | 0.5.0, 45 shards | Bundles, 49 shards |
+|---|---|---|
+| No load: puts and listings; all | 1,792; 3,461 | 195; 315, while the placer still moved databases |
+| 50 writes a second over all shards: the same | 2,431; 3,453 | 200; 328 |
+| Bytes of log that those writes uploaded | 6.3 MB | 3.1 MB, in bundles and again in segments |
+
+A check of one shard's last object in each round was added afterwards, which is 45 more cheap requests. A quarter of what is left is each host's listing of `replaced`.
+
+| A shard of 2.0 GB, with 827 databases | | The gain of |
+|---|---|---|
+| First snapshot | 740 MB in 4,554 parts, against 0.9 of the data before | Compression, 2.4 times |
+| The next, after 20 rows were added to each of 9 databases, one of 34 MB | 11.2 MB in 49 parts | Shared parts, 66 times |
+| Read by the export of 1.1 and 1.5 MB | 1.6 and 1.8 MB, of which 0.4 is the manifest, read twice | The index, 400 times |
+
+An import of 2 GB with 100 ms added to each put took 141 s on those cores, and the backup was at most 5.1 s behind. Its log took 704 MB.
+
+With seeds 1 to 99, the simulator found no fault in the new layout. It caught each of three planted ones at seed 1: a collector that ignores manifests, a new leader that does not copy bundles, and a sweep that does not.
+
+## Scrubs
+
+A drain after a refill must wait for scrubs, which paused 50 ms after each 512 KiB and waited for a routine one to end. An awaited one now does neither.
+
+A hash holds a snapshot of the whole store from its log entry on. Taking the snapshot later is not possible, since all copies must hash the same entry. So one that has waited 2 s is given up, and its leader tries again.
+That works only if nodes are mostly idle, so a routine scrub reads five times as fast as before, and a leader rests after a long one.
+
+## A shard's size
+
+The placer now counts a shard as no more than twice its tables. Counting the tables alone would have changed what `shard_bytes` means for every fleet, since ordinary data takes 0.62 of its size there.
+Leaving branches out of the choice of what to shed was not built: it needs each branch's own bytes, which nothing counts.

@@ -90,6 +90,11 @@ public final class Node {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
   private static final int BACKGROUND_THREADS = 8;
 
+  /** They compress a backup's snapshots, and together weigh this share of an ordinary thread. */
+  private static final int SNAPSHOT_THREADS = 2;
+
+  private static final int SNAPSHOT_SHARE = 4;
+
   /** One database may hold a third of them. They are started as they are needed. */
   private static final int SQL_THREADS =
       Math.max(96, 6 * Runtime.getRuntime().availableProcessors());
@@ -285,9 +290,17 @@ public final class Node {
         .ifPresent(it ->
             new ShardLoads(context, it, backup, fleet.restoredFrom(), threads, tempDir).start());
     if (backup != null) {
+      ThreadFactory compressors = Thread.ofPlatform().name("snapshot-", 1).daemon().factory();
+      Executor spareCores =
+          Executors.newFixedThreadPool(
+              SNAPSHOT_THREADS, Niceness.sharing(SNAPSHOT_SHARE * SNAPSHOT_THREADS, compressors));
       Uploaders uploaders =
           new Uploaders(
-              context, backup.writtenAt(context.level()::get), threads, UploadSizes.DEFAULT);
+              context,
+              backup.writtenAt(context.level()::get),
+              threads,
+              spareCores,
+              UploadSizes.DEFAULT);
       roles.host().ifPresent(uploaders::addShards);
       roles.control().ifPresent(uploaders::addCatalog);
       uploaders.start();

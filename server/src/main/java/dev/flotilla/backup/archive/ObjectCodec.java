@@ -43,6 +43,11 @@ record ObjectCodec(BlobStore store, IntSupplier level) {
   private static final int LEAST_COMPRESSED_BYTES = 16 << 10;
 
   void write(String folder, String name, MessageLite message) {
+    prepare(folder, name, message).run();
+  }
+
+  /** Encodes the object now. The result puts it. */
+  Runnable prepare(String folder, String name, MessageLite message) {
     int writtenAt = level.getAsInt();
     boolean hasCodec = writtenAt >= Archive.SHARING_LEVEL;
     boolean compresses = hasCodec && message.getSerializedSize() >= LEAST_COMPRESSED_BYTES;
@@ -60,7 +65,7 @@ record ObjectCodec(BlobStore store, IntSupplier level) {
     bytes.writeBytes(Ints.toByteArray(0));
     byte[] object = bytes.toByteArray();
     ByteBuffer.wrap(object).putInt(end, checksum(folder + "/" + name, object, end));
-    store.put(folder, name, object);
+    return () -> store.put(folder, name, object);
   }
 
   <T> T read(String folder, String name, Parser<T> parser) {

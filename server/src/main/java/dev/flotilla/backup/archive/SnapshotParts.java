@@ -38,7 +38,10 @@ public record SnapshotParts(Archive archive) {
   static final String PARTS = "/parts";
   static final String DRAFTS = "/drafts";
 
-  private static final int READ_AHEAD = 8;
+  /** The parts that a reader fetches at once. Those in an index are far smaller. */
+  private static final int READ_AHEAD = 4;
+
+  private static final int INDEXED_READ_AHEAD = 24;
 
   /** The parts that a new snapshot may name, by their hashes. They stay while it is under way. */
   public Map<ByteString, IndexedPart> reserveFor(Point snapshot) {
@@ -77,18 +80,22 @@ public record SnapshotParts(Archive archive) {
         .build();
   }
 
-  public void put(Point snapshot, int number, Part part) {
-    archive.codec().write(folder(PARTS), nameOf(snapshot, number), part);
+  /** Compresses the part now. The result puts it. */
+  public Runnable prepare(Point snapshot, int number, Part part) {
+    return archive.codec().prepare(folder(PARTS), nameOf(snapshot, number), part);
   }
 
   /** In order. A part with no range of keys in the manifest is always among them. */
   Stream<Part> read(Point snapshot, Predicate<IndexedPart> isWanted) {
-    return indexOf(snapshot).stream()
+    List<IndexedPart> index = indexOf(snapshot);
+    int atOnce =
+        index.stream().anyMatch(it -> it.getFirstKey().isEmpty()) ? READ_AHEAD : INDEXED_READ_AHEAD;
+    return index.stream()
         .filter(part -> part.getFirstKey().isEmpty() || isWanted.test(part))
-        .gather(Gatherers.mapConcurrent(READ_AHEAD, this::read));
+        .gather(Gatherers.mapConcurrent(atOnce, this::read));
   }
 
-  Part read(IndexedPart named) {
+  private Part read(IndexedPart named) {
     Part part = archive.codec().read(folder(PARTS), named.getName(), Part.parser());
     if (!named.getSha256().isEmpty() && !named.getSha256().equals(hash(part))) {
       throw Code.CONFLICT.because(

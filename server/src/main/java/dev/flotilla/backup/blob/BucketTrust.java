@@ -24,7 +24,10 @@ final class BucketTrust {
   private BucketTrust() {}
 
   static TrustManager[] managers() {
-    String file = System.getenv().getOrDefault("SSL_CERT_FILE", "");
+    return managers(System.getenv().getOrDefault("SSL_CERT_FILE", ""));
+  }
+
+  static TrustManager[] managers(String file) {
     try {
       TrustManager[] ofJdk = managersOf(null);
       if (file.isEmpty()) {

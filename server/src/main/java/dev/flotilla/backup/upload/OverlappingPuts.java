@@ -8,7 +8,7 @@ import java.util.concurrent.Semaphore;
 
 /**
  * One thread's uploads, several at once. It can always have one under way, and more as far as the
- * node's spare puts allow, which bounds their memory. After a failure it is of no more use.
+ * spare puts allow, which bounds their memory. After a failure it is of no more use.
  */
 final class OverlappingPuts {
   private record Put(CompletableFuture<Void> end, Runnable then) {}

@@ -1,5 +1,7 @@
 package dev.flotilla.backup.upload;
 
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Point;
@@ -9,11 +11,16 @@ import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Uploads one snapshot. A shard's leaves out the parts that the archive's last one has. */
 final class SnapshotWriter {
   private static final int READ_BYTES = 4 << 20;
+
+  /** They are a snapshot's own, so that it takes none from the logs. */
+  private static final int SPARE_PUTS = 15;
 
   private final UploadServices services;
   private final Archive archive;
@@ -31,11 +38,13 @@ final class SnapshotWriter {
     this.point = point;
     this.copy = copy;
     this.manifest = copy.manifest().toBuilder().setTermId(termId);
-    this.puts = new OverlappingPuts(services.onLoop().threads(), services.sparePuts());
+    this.puts =
+        new OverlappingPuts(
+            services.onLoop().threads(), new Semaphore(isIndexed() ? SPARE_PUTS : 1));
   }
 
   void write() {
-    if (copy.hasKeys() && archive.isShared()) {
+    if (isIndexed()) {
       Map<ByteString, IndexedPart> stored = parts.reserveFor(point);
       PartCutter cutter = new PartCutter(services.sizes(), part -> add(part, stored));
       readAll(read -> {
@@ -51,6 +60,14 @@ final class SnapshotWriter {
     archive.put(point, manifest.build());
   }
 
+  private boolean isIndexed() {
+    return copy.hasKeys() && archive.isShared();
+  }
+
+  private <T> T compute(Supplier<T> work) {
+    return services.onLoop().threads().await(supplyAsync(work, services.spareCores()));
+  }
+
   private void readAll(Consumer<Part> sink) {
     for (Optional<Part> read = next(); read.isPresent(); read = next()) {
       sink.accept(read.get());
@@ -63,7 +80,7 @@ final class SnapshotWriter {
 
   private void add(Part part, Map<ByteString, IndexedPart> stored) {
     int number = count(part);
-    IndexedPart own = SnapshotParts.describe(point, number, part);
+    IndexedPart own = compute(() -> SnapshotParts.describe(point, number, part));
     manifest.addIndex(stored.getOrDefault(own.getSha256(), own));
     if (!stored.containsKey(own.getSha256())) {
       upload(number, part);
@@ -77,6 +94,6 @@ final class SnapshotWriter {
   }
 
   private void upload(int number, Part part) {
-    puts.start(() -> parts.put(point, number, part), () -> {});
+    puts.start(() -> compute(() -> parts.prepare(point, number, part)).run(), () -> {});
   }
 }

@@ -9,6 +9,7 @@ import java.util.function.IntSupplier;
 /**
  * What the uploaders of one node share.
  *
+ * @param spareCores for hashing and compressing snapshots, which gives way to queries
  * @param sparePuts see {@link OverlappingPuts}
  * @param logs how many the node leads, for any thread
  */
@@ -17,6 +18,7 @@ record UploadServices(
     LoopCalls onLoop,
     UploadSizes sizes,
     Executor snapshotThreads,
+    Executor spareCores,
     Executor expiryThread,
     Semaphore sparePuts,
     IntSupplier logs) {}

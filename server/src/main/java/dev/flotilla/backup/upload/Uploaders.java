@@ -1,5 +1,6 @@
 package dev.flotilla.backup.upload;
 
+import com.github.luben.zstd.util.Native;
 import com.google.common.collect.Comparators;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Bundles;
@@ -22,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -58,7 +60,9 @@ public final class Uploaders {
   private volatile int logs;
   private @Nullable Bundler bundler;
 
-  public Uploaders(NodeContext context, Backup backup, Threads threads, UploadSizes sizes) {
+  public Uploaders(
+      NodeContext context, Backup backup, Threads threads, Executor spareCores, UploadSizes sizes) {
+    Native.load(); // It is unpacked into a file, for which a disk may later have no room.
     this.context = context;
     this.backup = backup;
     this.threads = threads;
@@ -69,6 +73,7 @@ public final class Uploaders {
             onLoop,
             sizes,
             threads.atMost(SNAPSHOTS_AT_ONCE),
+            spareCores,
             threads.atMost(1),
             new Semaphore(SPARE_PUTS),
             () -> logs);

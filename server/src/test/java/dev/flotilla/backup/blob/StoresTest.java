@@ -11,18 +11,27 @@ import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.BackupSettings;
 import dev.flotilla.backup.archive.Point;
 import java.io.IOException;
+import java.math.BigInteger;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
 import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.net.ssl.X509TrustManager;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -174,6 +183,55 @@ class StoresTest {
   void aListThatIsTakenForAReadBlamesTheEndpoint() {
     S3Store store = bucket(exchange -> refuse(exchange, 404, "NoSuchKey"));
     assertThatThrownBy(() -> store.list("log", "")).hasMessageContaining("names a bucket");
+  }
+
+  @Test
+  void theVersionsOfWhatIsDeletedGoTooAndTheirMarkerLast() {
+    String versions =
+        """
+        <ListVersionsResult>
+          <DeleteMarker><Key>log/a</Key><VersionId>marker</VersionId></DeleteMarker>
+          <Version><Key>log/a</Key><VersionId>data</VersionId></Version>
+          <Version><Key>log/ab</Key><VersionId>other</VersionId></Version>
+        </ListVersionsResult>\
+        """;
+    List<String> deletes = new CopyOnWriteArrayList<>();
+    S3Store store =
+        bucket(exchange -> {
+          boolean isDelete = exchange.getRequestMethod().equals("DELETE");
+          if (isDelete) {
+            deletes.add(String.valueOf(exchange.getRequestURI().getQuery()));
+            exchange.getResponseHeaders().add("x-amz-delete-marker", "true");
+          }
+          answer(exchange, isDelete ? "" : versions);
+        });
+    store.delete("log", List.of("a"));
+    assertThat(deletes).containsExactly("null", "versionId=data", "versionId=marker");
+    assertThat(store.warning()).isEmpty();
+  }
+
+  @Test
+  void aFileOfAuthoritiesAddsToThoseOfTheJdk(@TempDir Path folder) throws Exception {
+    var generator = KeyPairGenerator.getInstance("EC");
+    KeyPair keys = generator.generateKeyPair();
+    X500Name name = new X500Name("CN=private");
+    Date start = Date.from(Instant.EPOCH);
+    byte[] own =
+        new JcaX509v3CertificateBuilder(name, BigInteger.ONE, start, start, name, keys.getPublic())
+            .build(new JcaContentSignerBuilder("SHA256withECDSA").build(keys.getPrivate()))
+            .getEncoded();
+    Path file = Files.write(folder.resolve("ca.crt"), own);
+
+    assertThat(authorities(file.toString()))
+        .contains("CN=private")
+        .containsAll(authorities(""))
+        .hasSizeGreaterThan(1);
+  }
+
+  private static List<String> authorities(String file) {
+    return Stream.of(((X509TrustManager) BucketTrust.managers(file)[0]).getAcceptedIssuers())
+        .map(it -> it.getSubjectX500Principal().getName())
+        .toList();
   }
 
   @Test

@@ -205,6 +205,7 @@ class SnapshotWriterTest {
             UploadSizes.DEFAULT,
             Runnable::run,
             Runnable::run,
+            Runnable::run,
             new Semaphore(2),
             () -> 1);
     new SnapshotWriter(services, archive, point, 0, copy).write();

@@ -663,7 +663,14 @@ class UploaderTest {
   private Uploader uploader(Backup to, Executor snapshots) {
     var services =
         new UploadServices(
-            to, onLoop, UploadSizes.DEFAULT, snapshots, Runnable::run, new Semaphore(2), () -> 1);
+            to,
+            onLoop,
+            UploadSizes.DEFAULT,
+            snapshots,
+            Runnable::run,
+            Runnable::run,
+            new Semaphore(2),
+            () -> 1);
     return new Uploader(source, services, null);
   }
 

@@ -127,7 +127,8 @@ final class FleetBackup implements AutoCloseable {
         .replicas()
         .ifPresent(it -> new ShardLoads(context, it, backup, null, threads, TEMPORARY).start());
     Uploaders uploaders =
-        new Uploaders(context, backup.writtenAt(context.level()::get), threads, sizes);
+        new Uploaders(
+            context, backup.writtenAt(context.level()::get), threads, context.background(), sizes);
     roles.host().ifPresent(uploaders::addShards);
     roles.control().ifPresent(uploaders::addCatalog);
     uploaders.start();
