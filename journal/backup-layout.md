@@ -85,6 +85,20 @@ A check of one shard's last object in each round was added afterwards, which is 
 
 An import of 2 GB with 100 ms added to each put took 141 s on those cores, and the backup was at most 5.1 s behind. Its log took 704 MB.
 
+On an idle machine of 32 cores, three fleets ran side by side on one disk, for at most 160 s. Each version had three runs, alternately.
+
+| Seconds | 0.5.0 | Now |
+|---|---|---|
+| Import of 2 GB, with 100 ms added to each put | 85, 79, 82 | 73, 68, 64 |
+| The greatest lag | 71 in one run; in two it had not caught up at the end | 5.5, 5.3, 5.0 |
+| The same import, backed up to a folder | 88, 67, 82 | 69, 60, 57 |
+| The greatest lag | It had not caught up at the end | 4.9, 4.6, 4.2 |
+| Export of a small database of that shard, just afterwards | 18 in the one run | 6.7, 5.6, 6.9 |
+| Refill of 2.5 GB | 14, 10, 16 | 12, 11, 11 |
+| The drain after it | Over 90 | 36, 32, 31 |
+
+The gains of overlapping and of pacing were not measured apart, and no import of 10 GiB was tried. The drain misses its goal of 1.5 times the refill, and what it now waits for was not found out.
+
 With seeds 1 to 99, the simulator found no fault in the new layout. It caught each of three planted ones at seed 1: a collector that ignores manifests, a new leader that does not copy bundles, and a sweep that does not.
 
 ## Scrubs
