@@ -5,8 +5,8 @@ import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.sql.schema.Schema;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
@@ -56,7 +56,7 @@ public final class ConnectionPool {
     private final Family family;
 
     /** The most recently used is last. */
-    private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
+    private final List<Runner> idle = new ArrayList<>(1);
 
     /** The pool's lock guards it. */
     private long lastMiss = NEVER;
@@ -80,17 +80,15 @@ public final class ConnectionPool {
     /** Null if it has none, or if this thread had better open one of its own. */
     private synchronized @Nullable Runner poll(boolean mayGrow) {
       Thread thread = Thread.currentThread();
-      for (Iterator<Runner> newest = idle.descendingIterator(); newest.hasNext(); ) {
-        Runner runner = newest.next();
-        if (thread.equals(runner.poolEntry().lastThread)) {
-          newest.remove();
-          return runner;
+      for (int i = idle.size() - 1; i >= 0; i--) {
+        if (thread.equals(idle.get(i).poolEntry().lastThread)) {
+          return idle.remove(i);
         }
       }
       if (mayGrow && idle.size() < MAX_THREADS && ++moves % MOVES_WORTH_AN_OPEN == 0) {
         return null;
       }
-      return idle.pollLast();
+      return idle.isEmpty() ? null : idle.removeLast();
     }
 
     private synchronized boolean offer(Runner runner) {
