@@ -35,11 +35,14 @@ One kubelet, with twelve writers that each send ten writes a second to any ready
 | Add a host | 27 s | 496 ms |
 | A refused drain, and then a drain | 51 s | 267 ms |
 
+A second such run had longest writes of 200, 1,028, 871, 653 and 391 ms. In the full suite, on five cores, they were 141, 368, 394, 381 and 425 ms, and the stage took 275 s with the build of its image.
+
 These were tried once by hand, with no writers:
 
 - From the embedded store to PostgreSQL with two control nodes, in one upgrade.
 - An update whose pods cannot start. It stopped at the first, and `helm rollback` mended that.
 - A data volume set back, beside its mark's volume. The node logged that its store was old, and was refilled.
+- An install with the edges' certificate from a private authority of its own.
 - Both claims of a host deleted; a fourth site added, and then another removed; an uninstall and an install, after which all rows were there.
 
 I had assumed that a job goes on after Helm's timeout. Helm deletes its role then, and the job retried for ever. It now ends, which also keeps two jobs from acting at once.

@@ -31,6 +31,8 @@ service: {type: ClusterIP, port: 8443, clusterIP: "", annotations: {}}
 publicUrl: "" # The Service's own address.
 # A TLS Secret for the edges to present, with its key in PKCS #8.
 httpsSecret: ""
+# If a private authority signed it, the key of that Secret which has the authority, such as ca.crt.
+httpsAuthority: ""
 
 javaOptions: ""
 podAnnotations: {}

@@ -60,10 +60,27 @@ securityContext:
   capabilities: {drop: [ALL]}
 {{- end }}
 
-{{/* The command line trusts the fleet's authority, unless the edges have a public certificate. */}}
+{{/* The command line trusts the fleet's authority, unless the edges have a certificate of another. */}}
 {{- define "flotilla.operatorEnv" -}}
 - {name: FLOTILLA_DIR, value: /tmp/fleet}
 {{- if not .Values.httpsSecret }}
 - {name: SSL_CERT_FILE, value: /tmp/fleet/ca.crt}
+{{- else if .Values.httpsAuthority }}
+- {name: SSL_CERT_FILE, value: /etc/flotilla-https/ca.crt}
+{{- end }}
+{{- end }}
+
+{{- define "flotilla.operatorMounts" -}}
+- {name: tmp, mountPath: /tmp}
+{{- if and .Values.httpsSecret .Values.httpsAuthority }}
+- {name: https, mountPath: /etc/flotilla-https, readOnly: true}
+{{- end }}
+{{- end }}
+
+{{- define "flotilla.operatorVolumes" -}}
+- {name: tmp, emptyDir: {}}
+{{- if and .Values.httpsSecret .Values.httpsAuthority }}
+- name: https
+  secret: {secretName: {{ .Values.httpsSecret }}, items: [{key: {{ .Values.httpsAuthority }}, path: ca.crt}]}
 {{- end }}
 {{- end }}

@@ -24,11 +24,11 @@ spec:
           env: {{- include "flotilla.operatorEnv" . | nindent 12 }}
           volumeMounts:
             - {name: fleet, mountPath: /etc/flotilla, readOnly: true}
-            - {name: tmp, mountPath: /tmp}
+            {{- include "flotilla.operatorMounts" $ | nindent 12 }}
       volumes:
         - name: fleet
           secret:
             secretName: {{ .Release.Name }}-fleet
             defaultMode: 288 # 0440
             items: [{key: cluster.json, path: cluster.json}, {key: ca.crt, path: ca.crt}]
-        - {name: tmp, emptyDir: {}}
+        {{- include "flotilla.operatorVolumes" $ | nindent 8 }}

@@ -53,10 +53,10 @@ spec:
           {{- end }}
           volumeMounts:
             - {name: topology, mountPath: /etc/flotilla}
-            - {name: tmp, mountPath: /tmp}
+            {{- include "flotilla.operatorMounts" $ | nindent 12 }}
       volumes:
         - name: topology
           downwardAPI:
             items: [{path: topology.json, fieldRef: {fieldPath: "metadata.annotations['topology']"}}]
-        - {name: tmp, emptyDir: {}}
+        {{- include "flotilla.operatorVolumes" $ | nindent 8 }}
 {{- end }}
