@@ -207,3 +207,4 @@ Each file gives the state of things when it was written, under the names that th
 - [Checkpoints, and branches without rows](checkpoints.md)
 - [Running on Kubernetes](kubernetes.md)
 - [Showing the operator what is hot](what-is-hot.md)
+- [Stored operations, and end users' sign-in](stored-operations.md)

@@ -144,6 +144,12 @@
       <version>4.6.2</version>
     </dependency>
     <dependency>
+      <!-- Verifies outside providers' tokens. java-jwt lacks EdDSA and sets of keys. -->
+      <groupId>org.bitbucket.b_c</groupId>
+      <artifactId>jose4j</artifactId>
+      <version>0.9.7</version>
+    </dependency>
+    <dependency>
       <groupId>net.bytebuddy</groupId>
       <artifactId>byte-buddy</artifactId>
       <version>1.18.3</version>

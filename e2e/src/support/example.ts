@@ -1,4 +1,5 @@
 import { spawn } from "node:child_process";
+import { randomBytes } from "node:crypto";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
 import type { TestContext } from "node:test";
@@ -17,6 +18,7 @@ export async function startExample(
       FLOTILLA_ORG: account.slug,
       FLOTILLA_TOKEN: account.token,
       PORT: "0",
+      BETTER_AUTH_SECRET: randomBytes(32).toString("hex"),
     },
     stdio: ["ignore", "pipe", "inherit"],
   });

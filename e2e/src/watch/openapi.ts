@@ -8,6 +8,7 @@ import { parse } from "yaml";
 import { ok } from "../support/http.js";
 import { Account } from "../support/account.js";
 import { runJob } from "../support/jobs.js";
+import { ISSUER, ProviderKey } from "../support/provider.js";
 import { cluster } from "./cluster.js";
 
 type Content = Record<string, { schema?: object; example?: unknown }>;
@@ -67,6 +68,10 @@ let assigned: Record<string, string>;
 
 async function tokenOf(account: Account, operation: Operation): Promise<string> {
   const [kind] = Object.keys(operation.security[0] ?? {});
+  if (kind === "user" || kind === "app") {
+    // A stranger has no database of this name, and its group's token is refused just as well.
+    return account === acme ? mintForEndUser(kind) : account.groupToken();
+  }
   return kind === "admin"
     ? cluster.file.admin_token
     : kind === "api"
@@ -74,6 +79,14 @@ async function tokenOf(account: Account, operation: Operation): Promise<string> 
       : kind
         ? account.groupToken()
         : "";
+}
+
+const providerKey = new ProviderKey();
+
+async function mintForEndUser(kind: "user" | "app"): Promise<string> {
+  const jwks = { keys: [providerKey.jwk] };
+  const body = kind === "user" ? { user: { sub: "ann" } } : { sign_in: { ...ISSUER, jwks } };
+  return ok(await acme.call<{ jwt: string }>("/databases/shop/auth/tokens", { body })).jwt;
 }
 
 /** The fleet will call this node, so it gets an address of the test's own. */
@@ -156,6 +169,9 @@ async function provoke(operation: Operation, status: string): Promise<Changes> {
     case "409":
       return named === "node" ? { parameters: { node: "site-1-a" } } : {};
     default:
+      if (operation.operationId === "signIn") {
+        return { body: JSON.stringify({ jwt: providerKey.jwt() }) };
+      }
       if (operation.operationId === "removeNode") {
         ok(
           await cluster.admin("/nodes/site-1-b", {
@@ -176,7 +192,12 @@ describe("the OpenAPI file", () => {
       body: { slug: "acme" },
     });
     acme = new Account(cluster, "acme", ok(made).api_token);
-    await acme.create("shop", "CREATE TABLE orders (id INTEGER PRIMARY KEY)");
+    await acme.create(
+      "shop",
+      `CREATE TABLE orders (id INTEGER PRIMARY KEY);
+      CREATE TABLE libsql_operations (name, who, steps);
+      INSERT INTO libsql_operations VALUES ('order', 'user', '["SELECT $uid, :id"]')`,
+    );
     const job = await runJob(acme, { select: {}, sql: "SELECT 1 AS n", read_only: true });
     assigned = { job: job.id };
     await acme.create("imported");

@@ -1885,6 +1885,76 @@ paths:
         "404": { $ref: "#/components/responses/NotFound" }
         default: { $ref: "#/components/responses/Failure" }
 
+  /db/{org}/{name}/call/{operation}:
+    post:
+      operationId: callOperation
+      summary: Run a stored operation's steps in one transaction
+      description: An error of SQL is a 400 with only its code. That of require() has the code REQUIREMENT_FAILED, and its message.
+      tags: [End users]
+      security: [{ user: [] }, { app: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+        - { name: operation, in: path, required: true, schema: { type: string }, example: order }
+        - { $ref: "#/components/parameters/key" }
+      requestBody:
+        content:
+          application/json:
+            schema:
+              {
+                type: object,
+                description: 'A value for each :name of its steps. A blob is {"base64": TEXT}.',
+              }
+            example: { id: 1 }
+      responses:
+        "200":
+          description: The last step's result.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [columns, rows, rows_affected]
+                properties:
+                  columns: { type: array, items: { type: string } }
+                  rows: { type: array, items: { type: array } }
+                  rows_affected: { type: integer }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        "404": { $ref: "#/components/responses/NotFound" }
+        default: { $ref: "#/components/responses/Failure" }
+
+  /db/{org}/{name}/sign-in:
+    post:
+      operationId: signIn
+      summary: Exchange an outside provider's JWT for a user token
+      tags: [End users]
+      security: [{ app: [] }]
+      parameters:
+        - { $ref: "#/components/parameters/org" }
+        - { $ref: "#/components/parameters/name" }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema: { $ref: "#/components/schemas/Token" }
+            example: { jwt: eyJhbGciOiJFZERTQSJ9.e30.c2lnbmVk }
+      responses:
+        "200":
+          description: It lasts 15 minutes, or until the JWT or the app key expires.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [jwt, expires_at]
+                properties:
+                  jwt: { type: string }
+                  expires_at: { type: string, format: date-time }
+        "400": { $ref: "#/components/responses/BadRequest" }
+        "401": { $ref: "#/components/responses/Unauthorized" }
+        "403": { $ref: "#/components/responses/Forbidden" }
+        default: { $ref: "#/components/responses/Failure" }
+
   /db/{org}/{name}/insights:
     get:
       operationId: insights
@@ -2329,6 +2399,8 @@ components:
       scheme: bearer
       description: An organization's API token. The admin token will do too, with the parameter organization if the path has none.
     query: { type: http, scheme: bearer, description: A database or group token. }
+    user: { type: http, scheme: bearer, description: A user token. }
+    app: { type: http, scheme: bearer, description: An app key. }
   parameters:
     from:
       name: from
@@ -2445,6 +2517,33 @@ components:
     Mint:
       type: object
       properties:
+        user:
+          type: object
+          description: Makes a user token, which can only call stored operations. Not for a group.
+          required: [sub]
+          properties:
+            sub: { type: string, description: The user's $uid. }
+            claims: { type: object, description: Each is the user's $claim_NAME. }
+        sign_in:
+          type: object
+          description: Makes an app key, which may be published. It needs jwks or jwks_url. Not for a group.
+          required: [issuer, audience]
+          properties:
+            issuer: { type: string }
+            audience: { type: string }
+            jwks: { type: object, description: The provider's public keys. }
+            jwks_url: { type: string, description: "Where they are, if the operator allows that." }
+            claims:
+              {
+                type: array,
+                items: { type: string },
+                description: Those that user tokens take over.,
+              }
+            prefix: { type: string, description: It is put before each user's id. }
+        changes:
+          type: array
+          description: With user or sign_in, the tables of whose commits the token may hear.
+          items: { type: string }
         fine_grained_permissions:
           type: [array, "null"]
           description: With these rules, the token may do only what one of them grants.

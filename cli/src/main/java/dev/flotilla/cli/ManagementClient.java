@@ -36,7 +36,7 @@ public record ManagementClient(EdgeClient edge, String path, String token) {
   }
 
   /** The same call with a query string. */
-  ManagementClient with(Map<String, String> parameters) {
+  public ManagementClient with(Map<String, String> parameters) {
     QueryStringEncoder uri = new QueryStringEncoder(path);
     parameters.forEach(uri::addParam);
     return new ManagementClient(edge, uri.toString(), token);

@@ -146,6 +146,12 @@ public final class Target {
     return organization;
   }
 
+  /** The calls below a database's URL. With {@code --org}, this needs no token but theirs. */
+  public ManagementClient below(String database, String token) throws IOException {
+    return new ManagementClient(edge(), "/db", checked(token))
+        .at(slug != null ? slug : organization().slug(), database);
+  }
+
   DatabaseClient database(String name) throws IOException {
     return edge().database(organization().slug(), name, databaseToken(name));
   }

@@ -5,6 +5,7 @@ import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.TableRules;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +67,37 @@ public sealed interface Claims {
       boolean readOnly,
       @Nullable TableRules tableRules,
       boolean foreignKeysOff)
-      implements Claims {}
+      implements Claims {
+    public ForDatabase limitedTo(TableRules rules) {
+      return new ForDatabase(
+          account, slug, name, route, generation, readOnly, rules, foreignKeysOff);
+    }
+  }
+
+  /** Calls one database's stored operations, and runs no SQL of its own. */
+  sealed interface ForEndUser extends Claims {
+    /** It has no rules for tables. */
+    ForDatabase database();
+
+    /** The tables of whose commits it may hear, in lower case. */
+    List<String> changes();
+
+    @Override
+    default long account() {
+      return database().account();
+    }
+
+    @Override
+    default String slug() {
+      return database().slug();
+    }
+  }
+
+  /** Calls them as one user. */
+  record User(ForDatabase database, List<String> changes, EndUser identity) implements ForEndUser {}
+
+  /** It may be published. It calls those that are for anyone, and signs users in. */
+  record AppKey(ForDatabase database, List<String> changes, Issuer issuer) implements ForEndUser {}
 
   /** Runs SQL in the databases of one group, and never in those of a later one of its name. */
   record ForGroup(

@@ -37,7 +37,11 @@ import org.jspecify.annotations.Nullable;
  * {@code kind}. A token holds no time of issue, so a repeated create can give its first answer.
  */
 public final class Tokens {
-  private static final int CACHED_TOKENS = 100_000;
+  /** The length of the tokens that are kept. It is that of some 100,000 usual ones. */
+  private static final int CACHED_CHARS = 32 << 20;
+
+  /** A token has to fit in a request's headers. */
+  private static final int MAX_CHARS = 8_000;
 
   private static final int JUST_MINTED = 256;
 
@@ -65,6 +69,10 @@ public final class Tokens {
 
     public Claims claims() {
       return claims;
+    }
+
+    public long expiresAtSeconds() {
+      return expiresAtSeconds;
     }
 
     public boolean hasExpired() {
@@ -99,7 +107,8 @@ public final class Tokens {
   private final Map<String, Key> keys = new LinkedHashMap<>();
   private final String signingKeyId;
   private final LongSupplier wallMillis;
-  private final Cache<String, Verified> verified = Caches.bounded(CACHED_TOKENS).build();
+  private final Cache<String, Verified> verified =
+      Caches.<String, Verified>weighed(CACHED_CHARS, (token, _) -> token.length()).build();
 
   /** The token that a create gives usually comes back at once, and then need not be parsed. */
   private final BytesCache<Verified> justMinted = new BytesCache<>(JUST_MINTED);
@@ -137,13 +146,21 @@ public final class Tokens {
               .withClaim("ledger", api.ledgerShard())
               .withClaim("serial", api.serial());
       case Claims.ForDatabase database ->
-          withKind(jwt, "db", database.tableRules(), database.foreignKeysOff())
-              .withClaim("name", database.name())
-              .withClaim("id", database.route().getId())
-              .withClaim("seq", database.route().getSequence())
-              .withClaim("shard", database.route().getShard())
-              .withClaim("gen", database.generation())
-              .withClaim("ro", database.readOnly());
+          with(withKind(jwt, "db", database.tableRules(), database.foreignKeysOff()), database);
+      case Claims.User user ->
+          with(jwt.withClaim("kind", "user"), user.database())
+              .withClaim("changes", user.changes())
+              .withClaim("sub", user.identity().sub())
+              .withClaim("claims", user.identity().claims().toString());
+      case Claims.AppKey app ->
+          with(jwt.withClaim("kind", "app"), app.database())
+              .withClaim("changes", app.changes())
+              .withClaim("issuer", app.issuer().issuer())
+              .withClaim("audience", app.issuer().audience())
+              .withClaim("jwks_url", app.issuer().jwksUrl())
+              .withClaim("jwks", app.issuer().jwks())
+              .withClaim("claims", app.issuer().claims())
+              .withClaim("prefix", app.issuer().prefix());
       case Claims.ForGroup group ->
           withKind(jwt, "group", group.tableRules(), group.foreignKeysOff())
               .withClaim("name", group.group())
@@ -156,6 +173,11 @@ public final class Tokens {
     }
     Key key = requireNonNull(keys.get(signingKeyId));
     String token = jwt.sign(key.algorithm);
+    if (claims instanceof Claims.ForEndUser && token.length() > MAX_CHARS) {
+      throw Code.BAD_REQUEST.because(
+          "the token would have over %s characters; give it fewer claims, keys or tables"
+              .formatted(MAX_CHARS));
+    }
     if (expiresAtSeconds == Powers.NEVER
         && claims instanceof Claims.ForDatabase database
         && !database.readOnly()
@@ -163,6 +185,15 @@ public final class Tokens {
       justMinted.put(bytesOf(token), new Verified(claims, Long.MAX_VALUE, key));
     }
     return token;
+  }
+
+  private static JWTCreator.Builder with(JWTCreator.Builder jwt, Claims.ForDatabase database) {
+    return jwt.withClaim("name", database.name())
+        .withClaim("id", database.route().getId())
+        .withClaim("seq", database.route().getSequence())
+        .withClaim("shard", database.route().getShard())
+        .withClaim("gen", database.generation())
+        .withClaim("ro", database.readOnly());
   }
 
   private static Buffer bytesOf(String token) {
@@ -288,20 +319,24 @@ public final class Tokens {
               jwt.getClaim("ledger").asInt(),
               jwt.getClaim("serial").asLong(),
               kind.equals("api") ? Powers.FULL : powers(jwt));
-      case "db", "db-tables", "db" + KEYS_OFF ->
-          new Claims.ForDatabase(
-              account,
-              slug,
-              jwt.getClaim("name").asString(),
-              Route.newBuilder()
-                  .setId(jwt.getClaim("id").asString())
-                  .setSequence(jwt.getClaim("seq").asLong())
-                  .setShard(jwt.getClaim("shard").asInt())
-                  .build(),
-              jwt.getClaim("gen").asInt(),
-              jwt.getClaim("ro").asBoolean(),
-              tableRules(jwt),
-              kind.endsWith(KEYS_OFF));
+      case "db", "db-tables", "db" + KEYS_OFF -> database(jwt);
+      case "user" ->
+          new Claims.User(
+              database(jwt),
+              jwt.getClaim("changes").asList(String.class),
+              new EndUser(
+                  jwt.getSubject(), EndUser.parseClaims(jwt.getClaim("claims").asString())));
+      case "app" ->
+          new Claims.AppKey(
+              database(jwt),
+              jwt.getClaim("changes").asList(String.class),
+              new Issuer(
+                  jwt.getClaim("issuer").asString(),
+                  jwt.getClaim("audience").asString(),
+                  jwt.getClaim("jwks_url").asString(),
+                  jwt.getClaim("jwks").asString(),
+                  jwt.getClaim("claims").asList(String.class),
+                  jwt.getClaim("prefix").asString()));
       case "group", "group-tables", "group" + KEYS_OFF ->
           new Claims.ForGroup(
               account,
@@ -314,6 +349,22 @@ public final class Tokens {
               kind.endsWith(KEYS_OFF));
       default -> throw Code.UNAUTHORIZED.because("the token is of a kind that this edge lacks");
     };
+  }
+
+  private static Claims.ForDatabase database(DecodedJWT jwt) {
+    return new Claims.ForDatabase(
+        jwt.getClaim("acc").asLong(),
+        jwt.getClaim("org").asString(),
+        jwt.getClaim("name").asString(),
+        Route.newBuilder()
+            .setId(jwt.getClaim("id").asString())
+            .setSequence(jwt.getClaim("seq").asLong())
+            .setShard(jwt.getClaim("shard").asInt())
+            .build(),
+        jwt.getClaim("gen").asInt(),
+        jwt.getClaim("ro").asBoolean(),
+        tableRules(jwt),
+        jwt.getClaim("kind").asString().endsWith(KEYS_OFF));
   }
 
   /** Names a secret, and tells nothing of it. */

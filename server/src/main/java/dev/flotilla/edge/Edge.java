@@ -92,6 +92,10 @@ public final class Edge {
     return shards;
   }
 
+  public Tokens tokens() {
+    return tokens;
+  }
+
   public Queries queries() {
     return queries;
   }

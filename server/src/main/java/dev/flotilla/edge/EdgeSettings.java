@@ -22,14 +22,22 @@ public record EdgeSettings(
     String nodeSecret,
     String publicUrl,
     String domain,
-    TrustedProxies trustedProxies) {
+    TrustedProxies trustedProxies,
+    JwksOrigins jwksOrigins) {
   public EdgeSettings(
       String adminToken,
       List<String> tokenSecrets,
       String nodeSecret,
       String publicUrl,
       String domain) {
-    this(adminToken, tokenSecrets, nodeSecret, publicUrl, domain, TrustedProxies.NONE);
+    this(
+        adminToken,
+        tokenSecrets,
+        nodeSecret,
+        publicUrl,
+        domain,
+        TrustedProxies.NONE,
+        JwksOrigins.NONE);
   }
 
   public EdgeSettings {

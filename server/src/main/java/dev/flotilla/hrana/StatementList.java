@@ -40,9 +40,10 @@ public final class StatementList implements BodyFormat {
   private static final Word PARAMS = new Word("params");
   private static final Word BASE64 = new Word("base64");
 
-  private static final byte[] COLUMNS = raw("{'results':{'columns':[");
+  private static final byte[] RESULTS = raw("{'results':");
+  private static final byte[] COLUMNS = raw("{'columns':[");
   private static final byte[] ROWS = raw("],'rows':[");
-  private static final byte[] ROWS_READ = raw("],'rows_read':");
+  private static final byte[] ROWS_READ = raw(",'rows_read':");
   private static final byte[] ROWS_WRITTEN = raw(",'rows_written':");
   private static final byte[] BLOB = raw("{'base64':");
   private static final byte[] ERROR = raw("{'error':");
@@ -149,7 +150,7 @@ public final class StatementList implements BodyFormat {
     end(out, start);
   }
 
-  private static void readValue(JsonInput in, JsonRequests values, int at, Buffer out, int field) {
+  static void readValue(JsonInput in, JsonRequests values, int at, Buffer out, int field) {
     int start = begin(out, field);
     switch (in.kind(at)) {
       case NULL -> WireWriter.header(out, Value.NULL_FIELD_NUMBER, 0);
@@ -168,6 +169,14 @@ public final class StatementList implements BodyFormat {
   }
 
   private static void writeResult(WireReader result, JsonOutput out) {
+    writeColumnsAndRows(result, out.put(RESULTS));
+    out.put(ROWS_READ).integer(result.number(StmtResult.ROWS_READ_FIELD_NUMBER));
+    out.put(ROWS_WRITTEN).integer(result.number(StmtResult.ROWS_WRITTEN_FIELD_NUMBER));
+    out.put('}').put('}');
+  }
+
+  /** It leaves their object open. */
+  static void writeColumnsAndRows(WireReader result, JsonOutput out) {
     WireReader item = new WireReader();
     WireReader value = new WireReader();
     out.put(COLUMNS);
@@ -185,9 +194,7 @@ public final class StatementList implements BodyFormat {
       }
       out.put(']');
     }
-    out.put(ROWS_READ).integer(result.number(StmtResult.ROWS_READ_FIELD_NUMBER));
-    out.put(ROWS_WRITTEN).integer(result.number(StmtResult.ROWS_WRITTEN_FIELD_NUMBER));
-    out.put('}').put('}');
+    out.put(']');
   }
 
   private static void writeValue(WireReader value, JsonOutput out) {

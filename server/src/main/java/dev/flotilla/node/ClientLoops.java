@@ -11,8 +11,11 @@ import dev.flotilla.edge.api.live.LiveApi;
 import dev.flotilla.edge.http.ConnectionLimit;
 import dev.flotilla.edge.http.HttpServer;
 import dev.flotilla.edge.http.Service;
+import dev.flotilla.edge.operation.OperationCache;
+import dev.flotilla.edge.operation.SignIns;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.node.cpu.HomeCore;
+import dev.flotilla.node.keys.KeyFetcher;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transfer.Transfers;
@@ -24,8 +27,10 @@ import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,12 +53,16 @@ final class ClientLoops {
         loops.stream().map(loop -> edge.context().on(loop, new SecureRandom())).toList();
     List<ClientLoop> clientLoops = ClientLoop.open(edge, contexts);
     Api api = new Api(edge);
+    OperationCache operations = new OperationCache();
+    Map<String, String> hosts = new ConcurrentHashMap<>();
+    edge.context().roster().watch(node -> hosts.put(node.getName(), node.getHost()));
+    SignIns signIns = new SignIns(edge, new KeyFetcher(hosts.values()));
     ConnectionLimit connectionLimit = new ConnectionLimit(edge.context().metrics());
     for (int i = 0; i < loops.size(); i++) {
       ClientLoop clientLoop = clientLoops.get(i);
       Service service =
           new TransferApi(
-              new LiveApi(api.at(clientLoop), edge, clientLoop, transfers),
+              new LiveApi(api.at(clientLoop), edge, clientLoop, transfers, operations, signIns),
               edge,
               clientLoop,
               transfers);

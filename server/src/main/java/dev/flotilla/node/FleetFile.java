@@ -14,6 +14,7 @@ import dev.flotilla.backup.restore.Ancestor;
 import dev.flotilla.backup.restore.UndoneMove;
 import dev.flotilla.control.placement.Policy;
 import dev.flotilla.control.store.JdbcCatalogStore;
+import dev.flotilla.edge.JwksOrigins;
 import dev.flotilla.edge.TrustedProxies;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
@@ -56,6 +57,7 @@ public record FleetFile(
     @Nullable String sqliteLibrary,
     @Nullable String domain,
     @Nullable List<String> trustedProxies,
+    @Nullable List<String> jwksOrigins,
     @Nullable Boolean nodeTls,
     @Nullable Boolean edgeTls,
     @Nullable Https https,
@@ -122,6 +124,9 @@ public record FleetFile(
         objectMemoryBytes == null || objectMemoryBytes > 0, "object_memory_bytes must be above 0");
     if (trustedProxies != null) {
       var _ = new TrustedProxies(trustedProxies);
+    }
+    if (jwksOrigins != null) {
+      var _ = new JwksOrigins(jwksOrigins);
     }
     if (catalogUrl != null) {
       JdbcCatalogStore.checkUrl(catalogUrl);

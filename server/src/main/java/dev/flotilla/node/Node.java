@@ -18,6 +18,7 @@ import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.EdgeSettings;
+import dev.flotilla.edge.JwksOrigins;
 import dev.flotilla.edge.TrustedProxies;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
@@ -371,7 +372,8 @@ public final class Node {
             fleet.secrets().node(),
             publicUrl(),
             requireNonNullElse(fleet.domain(), ""),
-            new TrustedProxies(requireNonNullElse(fleet.trustedProxies(), List.of()))));
+            new TrustedProxies(requireNonNullElse(fleet.trustedProxies(), List.of())),
+            new JwksOrigins(requireNonNullElse(fleet.jwksOrigins(), List.of()))));
   }
 
   private Sessions openSessions() {

@@ -7,6 +7,7 @@ public final class ScalarFunction extends SqlFunction {
   public static final int ANY_ARGUMENTS = -1;
 
   private static final int DETERMINISTIC = 0x800;
+  private static final int DIRECT_ONLY = 0x80000;
   private static final long CALL = new Upcalls(MethodHandles.lookup()).pointer("call");
 
   /** The function's work. */
@@ -27,6 +28,11 @@ public final class ScalarFunction extends SqlFunction {
   /** A function that takes no argument, and gives a new value at each call. */
   public static ScalarFunction generator(String name, Body body) {
     return new ScalarFunction(name, 0, 0, body);
+  }
+
+  /** A function that only a statement's own text may call, so that no schema comes to need it. */
+  public static ScalarFunction directOnly(String name, int argumentCount, Body body) {
+    return new ScalarFunction(name, argumentCount, DIRECT_ONLY, body);
   }
 
   private ScalarFunction(String name, int argumentCount, int flags, Body body) {

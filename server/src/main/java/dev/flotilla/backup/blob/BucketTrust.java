@@ -17,13 +17,14 @@ import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The authorities that may vouch for a bucket: the JDK's, and those in {@code SSL_CERT_FILE}. An
- * operator sets that variable to reach a fleet, which must not shut a public bucket out.
+ * The authorities that may vouch for a bucket, or for a sign-in provider: the JDK's, and those in
+ * {@code SSL_CERT_FILE}. An operator sets that variable to reach a fleet, which must not shut a
+ * public bucket out.
  */
-final class BucketTrust {
+public final class BucketTrust {
   private BucketTrust() {}
 
-  static TrustManager[] managers() {
+  public static TrustManager[] managers() {
     return managers(System.getenv().getOrDefault("SSL_CERT_FILE", ""));
   }
 

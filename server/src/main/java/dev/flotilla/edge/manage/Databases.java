@@ -38,6 +38,7 @@ import dev.flotilla.wire.routing.ListDatabases;
 import dev.flotilla.wire.shard.ObjectInfo;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** An account's databases. */
@@ -317,16 +318,26 @@ public final class Databases {
 
   /** Mints a token for a database that {@link #create} or {@link #describe} has given. */
   public String token(Claims.Api account, Database database, TokenTerms terms) {
+    return token(account, database, terms, claims -> claims);
+  }
+
+  /** The same, for a kind of token that is made from a database token's claims. */
+  public String token(
+      Claims.Api account,
+      Database database,
+      TokenTerms terms,
+      Function<Claims.ForDatabase, Claims> kind) {
     return tokens.mint(
-        new Claims.ForDatabase(
-            account.account(),
-            account.slug(),
-            database.getName(),
-            database.getRoute(),
-            database.getTokenGeneration(),
-            terms.readOnly(),
-            terms.tableRules(),
-            terms.foreignKeysOff()),
+        kind.apply(
+            new Claims.ForDatabase(
+                account.account(),
+                account.slug(),
+                database.getName(),
+                database.getRoute(),
+                database.getTokenGeneration(),
+                terms.readOnly(),
+                terms.tableRules(),
+                terms.foreignKeysOff())),
         tokens.expiry(terms.lifetime(), account.powers()));
   }
 

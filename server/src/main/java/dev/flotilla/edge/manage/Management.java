@@ -87,7 +87,7 @@ public final class Management {
       return account;
     }
     throw Code.FORBIDDEN.because(
-        "this call needs the organization's API token, not a database or group token");
+        "this call needs the organization's API token, and not one for queries");
   }
 
   /** Throws if a call sets {@code accept_pushes} while some node may not know that field. */

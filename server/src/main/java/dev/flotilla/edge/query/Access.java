@@ -1,5 +1,7 @@
 package dev.flotilla.edge.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.limits.Tenant;
@@ -51,6 +53,11 @@ public final class Access {
       token.checkCurrent();
     }
     return this;
+  }
+
+  /** The token that it was given for. Only an end user's calls need to ask. */
+  public Tokens.Verified token() {
+    return requireNonNull(token);
   }
 
   boolean hasExpired() {

@@ -2,6 +2,7 @@ package dev.flotilla.edge.query;
 
 import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
 import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
@@ -11,19 +12,37 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
+import java.util.List;
 
 /** What hosts store a keyed request's receipt under. A key with other statements names another. */
-final class Fingerprints {
+public final class Fingerprints {
+  /** Starts a key that is already a fingerprint. No header holds a NUL, and no scope starts so. */
+  private static final String WHOLE = "\0";
+
   private Fingerprints() {}
+
+  /**
+   * The key of a request that is known by these parts, whatever statements the edge has made of it.
+   */
+  public static String regardlessOfSql(String key, List<ByteString> parts) {
+    Hasher hasher = start(WHOLE + key);
+    parts.forEach(part -> hasher.putInt(part.size()).putBytes(part.asReadOnlyByteBuffer()));
+    return WHOLE + hasher.hash();
+  }
 
   /** A stored answer has rows, so a token for tables shares keys only with those of its rules. */
   static String scoped(String key, Grant grant) {
     // No header holds a NUL, so no other client's key reads the same.
-    return grant.hasTableRules() ? TableScope.of(grant) + "\0" + key : key;
+    return grant.hasTableRules() && !key.startsWith(WHOLE)
+        ? TableScope.of(grant) + "\0" + key
+        : key;
   }
 
   /** It leaves out the order of named arguments, {@code want_rows}, and a {@code close}. */
   static String of(String key, Buffer requests) {
+    if (key.startsWith(WHOLE)) {
+      return key.substring(WHOLE.length());
+    }
     Hasher hasher = start(key).putInt(0);
     WireReader request = new WireReader();
     for (WireReader all = new WireReader().open(requests); all.next(); ) {

@@ -107,7 +107,26 @@ public final class Queries {
    */
   public Access authorize(String token, Address address) {
     Tokens.Verified verified = tokens.open(token);
-    Claims claims = verified.claims();
+    return access(verified, verified.claims(), address);
+  }
+
+  /**
+   * The same for a call that also takes a user token or an app key. Only the edge may choose the
+   * SQL that it runs with their access.
+   *
+   * @param rules gives the rights that such a token has in this call
+   */
+  public Access authorize(
+      String token, Address address, Function<Claims.ForEndUser, TableRules> rules) {
+    Tokens.Verified verified = tokens.open(token);
+    Claims claims =
+        verified.claims() instanceof Claims.ForEndUser user
+            ? user.database().limitedTo(rules.apply(user))
+            : verified.claims();
+    return access(verified, claims, address);
+  }
+
+  private Access access(Tokens.Verified verified, Claims claims, Address address) {
     if (!address.slug().isEmpty() && !address.slug().equals(claims.slug())) {
       throw Code.FORBIDDEN.because("the token belongs to another organization");
     }
@@ -147,6 +166,9 @@ public final class Queries {
             group.generation(),
             verified);
       }
+      case Claims.ForEndUser _ ->
+          throw Code.FORBIDDEN.because(
+              "a user token or an app key can only call stored operations");
       case Claims.Api _ ->
           throw Code.FORBIDDEN.because(
               "an API token cannot run SQL: use it to mint a database or group token");

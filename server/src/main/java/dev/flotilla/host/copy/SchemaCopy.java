@@ -1,5 +1,8 @@
 package dev.flotilla.host.copy;
 
+import static java.util.stream.Collectors.joining;
+
+import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -7,6 +10,7 @@ import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
+import dev.flotilla.sql.sandbox.StoredOperations;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Sqlite;
@@ -17,8 +21,9 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
- * Makes a file that has another's schema and no rows. It starts from nothing, so no byte of a row,
- * a statistic or a counter can stay in it. It blocks, on a thread for SQL.
+ * Makes a file that has another's schema and stored operations, and no other rows. It starts from
+ * nothing, so no byte of a row, a statistic or a counter can stay in it. It blocks, on a thread for
+ * SQL.
  */
 final class SchemaCopy {
   private static final List<String> SETTINGS =
@@ -77,10 +82,13 @@ final class SchemaCopy {
       String sql = firstStatement(definition.get(1));
       if (definition.get(2).equals("0")) {
         to.execute(sql);
+        if (Ascii.equalsIgnoreCase(name, StoredOperations.TABLE) && has(name)) {
+          copyRows(name, "true");
+        }
       } else if (!has(name)) {
         to.executeUnchecked(sql);
       } else if (name.endsWith("_config")) {
-        copyFullTextSettings(name);
+        copyRows(name, "k != 'version'"); // A full-text table's settings.
       }
     }
     to.execute("COMMIT");
@@ -97,11 +105,16 @@ final class SchemaCopy {
     return !rows(to, query + Quote.text(table)).isEmpty();
   }
 
-  private void copyFullTextSettings(String table) {
+  private void copyRows(String table, String condition) {
     String name = Quote.name(table);
-    for (List<String> setting :
-        rows(from, "SELECT quote(k), quote(v) FROM " + name + " WHERE k != 'version'")) {
-      to.updateUnchecked("INSERT INTO " + name + " VALUES (" + String.join(", ", setting) + ")");
+    String values =
+        rows(from, "SELECT name FROM temp.pragma_table_info(" + Quote.text(table) + ", 'main')")
+            .stream()
+            .map(column -> "quote(" + Quote.name(column.getFirst()) + ")")
+            .collect(joining(", "));
+    for (List<String> row :
+        rows(from, "SELECT %s FROM %s WHERE %s".formatted(values, name, condition))) {
+      to.updateUnchecked("INSERT INTO " + name + " VALUES (" + String.join(", ", row) + ")");
     }
   }
 

@@ -14,6 +14,7 @@ public final class AddedFunctions {
           ImmutableList.<SqlFunction>builder()
               .addAll(VectorFunctions.ALL)
               .add(VectorSearch.FUNCTION)
+              .add(StoredOperations.REQUIRE)
               .addAll(TursoFunctions.ALL)
               .addAll(ListingPragmas.TABLES)
               .build());

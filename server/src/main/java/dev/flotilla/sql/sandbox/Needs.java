@@ -33,6 +33,11 @@ public final class Needs {
     if (names.roleOf(table) == TableNames.Role.INTERNAL) {
       throw refuse("a token for tables cannot use " + table);
     }
+    // An operation runs with every right to rows, so whoever could store one would have them all.
+    if (table.equals(StoredOperations.TABLE)
+        && !Set.of(actions).equals(Set.of(TableAction.DATA_READ))) {
+      throw refuse("a token for tables can only read " + table);
+    }
     onTable.computeIfAbsent(table, _ -> EnumSet.noneOf(TableAction.class)).addAll(Set.of(actions));
   }
 

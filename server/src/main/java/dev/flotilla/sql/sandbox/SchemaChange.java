@@ -22,12 +22,14 @@ final class SchemaChange {
   private final SqlTokens tokens;
   private final List<Guard.Report> reports;
   private final Needs needs;
+  private final boolean namesOperations;
 
   /** The SQL is in lower case, and has compiled. */
   SchemaChange(String sql, List<Guard.Report> reports, Needs needs) {
     this.tokens = SqlTokens.ofStatement(sql);
     this.reports = reports;
     this.needs = needs;
+    this.namesOperations = sql.contains(StoredOperations.TABLE);
   }
 
   void addNeeds() {
@@ -44,6 +46,10 @@ final class SchemaChange {
         needs.addOnAll(DATA_READ);
       }
       case "create trigger" -> {
+        if (namesOperations) {
+          throw refuse(
+              "a token for tables cannot make a trigger that names " + StoredOperations.TABLE);
+        }
         first(Action.MAINTAIN).ifPresent(it -> needs.add(it.detail(), SCHEMA_ADD));
         needs.addOnAll(DATA_READ, DATA_ADD, DATA_UPDATE, DATA_DELETE);
       }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.query.Queries;
@@ -12,6 +13,7 @@ import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.hrana.Output;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.BatonMarks;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -22,12 +24,14 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Codes queries and answers of any size within a client loop's budget, the large ones off its loop.
  */
-final class QueryBodies {
+public final class QueryBodies {
   static final String DATABASE_ID = "Flotilla-Database-Id";
   static final String SERVED_BY = "Flotilla-Served-By";
 
@@ -167,17 +171,31 @@ final class QueryBodies {
   /** See {@link dev.flotilla.edge.http.Service.Refuser}. */
   static Response refusal(BodyFormat format, ByteString start, Failure failure) {
     return TrackedTransactions.refuse(format, start, failure)
-        .map(refusal -> encodeSmall(format, refusal.requests(), refusal.answer()))
+        .map(refusal ->
+            encodeSmall(
+                format.contentType(),
+                out -> format.write(refusal.requests(), refusal.answer(), out)))
         .orElseGet(() -> Response.of(failure));
   }
 
   /** It keeps both buffers. */
   CompletableFuture<Response> respond(
       QueryEndpoint endpoint, Buffer requests, Queries.Result result) {
-    Buffer answer = result.answer();
-    return completedFuture(answer.size())
-        .thenCompose(size ->
-            budget.encode(endpoint.tenant(), size, () -> encode(endpoint, requests, answer)))
+    return respond(
+        budget, endpoint.tenant(), result, () -> encode(endpoint, requests, result.answer()));
+  }
+
+  /** The same for an answer that is not Hrana's, which {@code json} writes. */
+  public static CompletableFuture<Response> respondInJson(
+      Budget budget, Tenant tenant, Queries.Result result, Consumer<Output> json) {
+    return respond(
+        budget, tenant, result, () -> encode(tenant, ApiJson.CONTENT_TYPE, result.answer(), json));
+  }
+
+  private static CompletableFuture<Response> respond(
+      Budget budget, Tenant tenant, Queries.Result result, Supplier<Response> encode) {
+    return completedFuture(result.answer().size())
+        .thenCompose(size -> budget.encode(tenant, size, encode))
         .thenApply(response ->
             response.with(DATABASE_ID, result.databaseId()).with(SERVED_BY, result.servedBy()));
   }
@@ -187,23 +205,33 @@ final class QueryBodies {
     if (error != null) {
       return Response.error(400, error.getCode(), error.getMessage());
     }
+    BodyFormat format = endpoint.format();
+    return encode(
+        endpoint.tenant(),
+        format.contentType(),
+        answer,
+        out -> format.write(requests, answer, out));
+  }
+
+  private static Response encode(
+      Tenant tenant, String contentType, Buffer answer, Consumer<Output> write) {
     if (isLarge(answer)) {
       Buffer body = new Buffer();
       return Response.large(
-          endpoint.tenant(),
-          endpoint.format().contentType(),
+          tenant,
+          contentType,
           out -> {
-            endpoint.format().write(requests, answer, new Output(body, piece -> drain(piece, out)));
+            write.accept(new Output(body, piece -> drain(piece, out)));
             drain(body, out);
           });
     }
-    return encodeSmall(endpoint.format(), requests, answer);
+    return encodeSmall(contentType, write);
   }
 
-  private static Response encodeSmall(BodyFormat format, Buffer requests, Buffer answer) {
+  private static Response encodeSmall(String contentType, Consumer<Output> write) {
     Buffer body = new Buffer();
-    format.write(requests, answer, new Output(body));
-    return Response.ok(format.contentType(), Arrays.copyOf(body.array(), body.size()));
+    write.accept(new Output(body));
+    return Response.ok(contentType, Arrays.copyOf(body.array(), body.size()));
   }
 
   private static void drain(Buffer piece, OutputStream out) {

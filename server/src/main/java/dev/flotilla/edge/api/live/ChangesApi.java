@@ -3,6 +3,7 @@ package dev.flotilla.edge.api.live;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 
 import com.google.common.base.Splitter;
+import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.api.live.DatabaseRoutes.Asked;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.http.Bridged;
@@ -19,10 +20,12 @@ import dev.flotilla.edge.live.EventStream;
 import dev.flotilla.edge.live.Subscriptions;
 import dev.flotilla.edge.live.TableFilter;
 import dev.flotilla.edge.query.Access;
+import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.change.ContentId;
+import dev.flotilla.wire.shard.TableRules;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -51,8 +54,17 @@ final class ChangesApi {
   }
 
   void addTo(DatabaseRoutes routes) {
-    routes.add(CHANGES, this::changes);
+    routes.addForEndUsers(CHANGES, ChangesApi::watched, this::changes);
     routes.add(LISTEN, this::listen);
+  }
+
+  private static TableRules watched(Claims.ForEndUser token) {
+    if (token.changes().isEmpty()) {
+      throw Code.FORBIDDEN.because("the token's mint named no tables in \"changes\"");
+    }
+    TableRules.Builder rules = TableRules.newBuilder();
+    token.changes().forEach(table -> rules.putOnTable(table, TableAction.DATA_READ.bit));
+    return rules.build();
   }
 
   private Handler changes(Asked asked) {

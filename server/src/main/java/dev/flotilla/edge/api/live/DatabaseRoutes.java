@@ -2,6 +2,7 @@ package dev.flotilla.edge.api.live;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Routes;
@@ -11,16 +12,21 @@ import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Address;
 import dev.flotilla.edge.query.Queries;
+import dev.flotilla.wire.shard.TableRules;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** A table of calls that lie below a database's URL, and take a token that can query it. */
 final class DatabaseRoutes {
   /** One request, with the segments that stand for its endpoint's placeholders. */
   record Asked(RequestHead request, Access access, Map<String, String> placeholders) {}
+
+  private record Call(
+      BiFunction<String, Address, Access> authorize, Function<Asked, Handler> serve) {}
 
   /** A browser's {@code EventSource} can set no header, so some calls take the token like this. */
   static final String TOKEN_PARAMETER = "auth_token";
@@ -30,7 +36,7 @@ final class DatabaseRoutes {
 
   private final Urls urls;
   private final Queries queries;
-  private final Map<Endpoint, Function<Asked, Handler>> calls = new LinkedHashMap<>();
+  private final Map<Endpoint, Call> calls = new LinkedHashMap<>();
 
   DatabaseRoutes(Edge edge) {
     this.urls = new Urls(edge.settings());
@@ -38,7 +44,18 @@ final class DatabaseRoutes {
   }
 
   void add(Endpoint endpoint, Function<Asked, Handler> serve) {
-    calls.put(endpoint, serve);
+    calls.put(endpoint, new Call(queries::authorize, serve));
+  }
+
+  /**
+   * Only such a call takes a user token or an app key, which then has the rights of {@code rules}.
+   */
+  void addForEndUsers(
+      Endpoint endpoint,
+      Function<Claims.ForEndUser, TableRules> rules,
+      Function<Asked, Handler> serve) {
+    calls.put(
+        endpoint, new Call((token, address) -> queries.authorize(token, address, rules), serve));
   }
 
   /** Empty if the path is not one of these calls'. */
@@ -66,9 +83,9 @@ final class DatabaseRoutes {
     if (token.isEmpty() && endpoint.parameters().contains(TOKEN_PARAMETER)) {
       token = request.parameter(TOKEN_PARAMETER).orElse("");
     }
-    Access access = queries.authorize(token, address);
+    Call call = requireNonNull(calls.get(endpoint));
+    Access access = call.authorize().apply(token, address);
     endpoint.check(request);
-    return requireNonNull(calls.get(endpoint))
-        .apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
+    return call.serve().apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
   }
 }

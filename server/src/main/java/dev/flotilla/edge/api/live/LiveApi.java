@@ -9,22 +9,34 @@ import dev.flotilla.edge.http.Service.Handler;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.edge.live.EventIds;
+import dev.flotilla.edge.operation.OperationCache;
+import dev.flotilla.edge.operation.SignIns;
 import dev.flotilla.edge.query.InsightReports;
 import dev.flotilla.edge.sync.Syncs;
 import dev.flotilla.transfer.Transfers;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the URLs by which clients follow a database to the rest, for one client loop. */
+/**
+ * Adds the URLs by which clients follow a database, and end users call it, to the rest, for one
+ * client loop.
+ */
 public final class LiveApi implements Service {
   private final Service rest;
   private final DatabaseRoutes routes;
 
-  public LiveApi(Service rest, Edge edge, ClientLoop clientLoop, Transfers transfers) {
+  public LiveApi(
+      Service rest,
+      Edge edge,
+      ClientLoop clientLoop,
+      Transfers transfers,
+      OperationCache operations,
+      SignIns signIns) {
     this.rest = rest;
     this.routes = new DatabaseRoutes(edge);
     EventIds ids = new EventIds(edge.context(), edge.settings().tokenSecrets().getFirst());
     new ChangesApi(edge.subscriptions(), ids, clientLoop.bridge()).addTo(routes);
     new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
+    new OperationApi(clientLoop, operations, signIns).addTo(routes);
     new InsightsApi(new InsightReports(edge.queries()), edge.budget(), clientLoop.bridge())
         .addTo(routes);
   }

@@ -2,11 +2,15 @@ package dev.flotilla.edge.api.rest;
 
 import static dev.flotilla.edge.api.route.Routes.ADMIN;
 import static dev.flotilla.edge.api.route.Routes.ORGANIZATION;
+import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.EndUser;
+import dev.flotilla.auth.Issuer;
 import dev.flotilla.auth.Permission;
 import dev.flotilla.auth.Scope;
 import dev.flotilla.auth.TokenTerms;
+import dev.flotilla.edge.JwksOrigins;
 import dev.flotilla.edge.api.route.ApiCall;
 import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
@@ -19,6 +23,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The calls that mint tokens for queries. */
@@ -27,13 +32,25 @@ public final class MintApi {
       Fields.@Nullable Unused permissions,
       @Nullable List<@Nullable Permission> fineGrainedPermissions) {}
 
+  record DatabaseMint(
+      Fields.@Nullable Unused permissions,
+      @Nullable List<@Nullable Permission> fineGrainedPermissions,
+      EndUserFields.@Nullable User user,
+      EndUserFields.@Nullable SignIn signIn,
+      @Nullable List<@Nullable String> changes) {}
+
+  /** An earlier host would let a token for tables store an operation. */
+  private static final int END_USERS_LEVEL = 6;
+
   /** An earlier node would refuse such a token, or run its statements with the keys on. */
   private static final int KEYS_OFF_LEVEL = 6;
 
   private final NodeContext context;
   private final Management management;
+  private final JwksOrigins jwksOrigins;
 
-  public MintApi(NodeContext context, Management management) {
+  public MintApi(NodeContext context, Management management, JwksOrigins jwksOrigins) {
+    this.jwksOrigins = jwksOrigins;
     this.context = context;
     this.management = management;
   }
@@ -41,19 +58,20 @@ public final class MintApi {
   public void addTo(Routes routes) {
     routes.forAccount(
         mint(ORGANIZATION + "/databases/{name}").openTo(Scope.DB_MINT_TOKEN),
-        Mint.class,
-        (account, call, body) -> forDatabase(account, call, terms(call, body)));
+        DatabaseMint.class,
+        this::forDatabase);
     routes.forAccount(
         mint(ORGANIZATION + "/groups/{group}").openTo(Scope.GROUP_MINT_TOKEN),
         Mint.class,
-        (account, call, body) -> forGroup(account, call, terms(call, body)));
+        (account, call, body) ->
+            forGroup(account, call, terms(call, body.fineGrainedPermissions())));
     routes.forOperator(
         mint(ADMIN + "/organizations/{org}/databases/{name}"),
         call ->
             management
                 .accounts()
                 .identify(call.get("org"))
-                .thenCompose(account -> forDatabase(account, call, terms(call))));
+                .thenCompose(account -> forDatabase(account, call, terms(call), claims -> claims)));
   }
 
   private static Endpoint mint(String owner) {
@@ -62,12 +80,41 @@ public final class MintApi {
         .with(Trait.HARMLESS);
   }
 
-  private CompletableFuture<?> forDatabase(Claims.Api account, ApiCall call, TokenTerms terms) {
+  private CompletableFuture<?> forDatabase(Claims.Api account, ApiCall call, DatabaseMint body) {
+    TokenTerms terms = terms(call, body.fineGrainedPermissions());
+    EndUserFields.User user = body.user();
+    EndUserFields.SignIn signIn = body.signIn();
+    if (user == null && signIn == null) {
+      if (body.changes() != null) {
+        throw Code.BAD_REQUEST.because("\"changes\" needs \"user\" or \"sign_in\"");
+      }
+      return forDatabase(account, call, terms, claims -> claims);
+    }
+    management.checkLevel(END_USERS_LEVEL, "user tokens and app keys");
+    if ((user != null && signIn != null) || terms.tableRules() != null || terms.foreignKeysOff()) {
+      throw Code.BAD_REQUEST.because(
+          "give only one of \"user\", \"sign_in\", \"fine_grained_permissions\" and"
+              + " foreign_keys=off");
+    }
+    List<String> changes = EndUserFields.tables(body.changes());
+    if (user != null) {
+      EndUser identity = user.identity();
+      return forDatabase(account, call, terms, it -> new Claims.User(it, changes, identity));
+    }
+    Issuer issuer = requireNonNull(signIn).checked(jwksOrigins);
+    return forDatabase(account, call, terms, it -> new Claims.AppKey(it, changes, issuer));
+  }
+
+  private CompletableFuture<?> forDatabase(
+      Claims.Api account,
+      ApiCall call,
+      TokenTerms terms,
+      Function<Claims.ForDatabase, Claims> kind) {
     Databases databases = management.databases();
     return databases
         .describe(account, call.get("name"))
-        .thenApply(
-            object -> ApiJson.object("jwt", databases.token(account, object.getDatabase(), terms)));
+        .thenApply(object ->
+            ApiJson.object("jwt", databases.token(account, object.getDatabase(), terms, kind)));
   }
 
   private CompletableFuture<?> forGroup(Claims.Api account, ApiCall call, TokenTerms terms) {
@@ -77,8 +124,7 @@ public final class MintApi {
         .thenApply(jwt -> ApiJson.object("jwt", jwt));
   }
 
-  private TokenTerms terms(ApiCall call, Mint body) {
-    List<@Nullable Permission> permissions = body.fineGrainedPermissions();
+  private TokenTerms terms(ApiCall call, @Nullable List<@Nullable Permission> permissions) {
     return permissions == null ? terms(call) : terms(call).limitedTo(Permission.sum(permissions));
   }
 

@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  * is unknown, repeated or of another type is refused, and so is a body that lacks one which is not
  * {@link Nullable}. A null counts as absent.
  */
-final class Bodies {
+public final class Bodies {
   /** The body of a call that takes no fields. */
   record None() {}
 
@@ -82,7 +82,7 @@ final class Bodies {
   private Bodies() {}
 
   /** An empty body has no fields. Throws a {@code BAD_REQUEST} that names what is wrong. */
-  static <B extends Record> B read(ByteString bytes, Class<B> type) {
+  public static <B extends Record> B read(ByteString bytes, Class<B> type) {
     if (type == None.class && bytes.isEmpty()) {
       return type.cast(new None());
     }

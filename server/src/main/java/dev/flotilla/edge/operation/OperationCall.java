@@ -1,0 +1,292 @@
+package dev.flotilla.edge.operation;
+
+import static com.google.common.base.Preconditions.checkState;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.google.protobuf.ByteString;
+import dev.flotilla.auth.Claims;
+import dev.flotilla.auth.EndUser;
+import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.operation.StoredOperation.StepText;
+import dev.flotilla.edge.query.Access;
+import dev.flotilla.edge.query.Fingerprints;
+import dev.flotilla.edge.query.Queries;
+import dev.flotilla.hrana.OperationJson;
+import dev.flotilla.hrana.OperationJson.Outcome;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
+import dev.flotilla.sql.sandbox.StoredOperations;
+import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.DescribeResult;
+import dev.flotilla.wire.hrana.Execute;
+import dev.flotilla.wire.hrana.Nothing;
+import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.Row;
+import dev.flotilla.wire.hrana.RunBatch;
+import dev.flotilla.wire.hrana.SqlError;
+import dev.flotilla.wire.hrana.SqlText;
+import dev.flotilla.wire.hrana.Step;
+import dev.flotilla.wire.hrana.StepList;
+import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.hrana.Value;
+import dev.flotilla.wire.shard.Answer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a stored operation, on a client loop. It is an ordinary pipeline, made from the
+ * cached definition. If that has changed or refuses the call, the edge reads it again.
+ */
+public final class OperationCall {
+  /** Only migrations that follow each other closely can use them up. */
+  private static final int MAX_READS = 8;
+
+  /** Two rows show that the name is not unique. */
+  private static final String READ_SQL =
+      "SELECT who, steps FROM " + StoredOperations.TABLE + " WHERE name = ? LIMIT 2";
+
+  private static final StreamRequest CLOSE =
+      StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
+
+  /** The answer to a batch that has been committed, and the step whose rows the caller gets. */
+  public record Done(Queries.Result result, int step) {}
+
+  private final ClientLoop clientLoop;
+  private final OperationCache cache;
+  private final Access access;
+  private final String databaseId;
+  private final @Nullable EndUser user;
+  private final String name;
+  private final SortedMap<String, Value> arguments;
+  private final Queries.Caller caller;
+  private int reads;
+
+  /** {@code access} is that of a user token or an app key. */
+  public OperationCall(
+      ClientLoop clientLoop,
+      OperationCache cache,
+      Access access,
+      String name,
+      SortedMap<String, Value> arguments,
+      Queries.Caller caller) {
+    Claims.ForEndUser claims = (Claims.ForEndUser) access.token().claims();
+    this.clientLoop = clientLoop;
+    this.cache = cache;
+    this.access = access;
+    this.databaseId = claims.database().route().getId();
+    this.user = claims instanceof Claims.User it ? it.identity() : null;
+    this.name = name;
+    this.arguments = arguments;
+    this.caller =
+        caller.idempotencyKey().isEmpty()
+            ? caller
+            : withKey(caller, fingerprint(caller.idempotencyKey()));
+  }
+
+  /** It fails with an {@link OperationFailure}, or with an ordinary failure. */
+  public CompletableFuture<Done> run() {
+    PreparedOperation cached = cache.get(databaseId, name);
+    if (cached == null) {
+      return readAndRun();
+    }
+    StepList batch;
+    try {
+      batch = cached.batch(user, arguments);
+    } catch (Failure perhapsOutOfDate) {
+      return readAndRun();
+    }
+    return run(batch);
+  }
+
+  /** A repeat is the same call even if the operation has been edited since. */
+  private String fingerprint(String key) {
+    List<ByteString> parts = new ArrayList<>();
+    parts.add(ByteString.copyFromUtf8(user == null ? "" : user.sub()));
+    parts.add(ByteString.copyFromUtf8(name));
+    arguments.forEach((argument, value) -> {
+      parts.add(ByteString.copyFromUtf8(argument));
+      parts.add(value.toByteString());
+    });
+    return Fingerprints.regardlessOfSql(key, parts);
+  }
+
+  private CompletableFuture<Done> run(StepList batch) {
+    return send(caller, List.of(request(batch)))
+        .thenCompose(result -> {
+          Outcome outcome = OperationJson.outcomeOf(result.answer());
+          SqlError error = outcome.error().orElse(null);
+          if (error == null) {
+            // A repeat gets the first answer, which may be to another number of steps.
+            checkState(
+                outcome.succeeded() == batch.getStepsCount() || !caller.idempotencyKey().isEmpty(),
+                "an operation has ended its own transaction");
+            return completedFuture(done(result, outcome));
+          }
+          return isOutOfDate(outcome) ? readAndRun() : failedFuture(failureOf(error));
+        });
+  }
+
+  private static Done done(Queries.Result result, Outcome outcome) {
+    return new Done(result, /* step= */ outcome.succeeded() - 2);
+  }
+
+  private static boolean isOutOfDate(Outcome outcome) {
+    String code = outcome.error().map(SqlError::getCode).orElse("");
+    return code.equals("SQLITE_SCHEMA")
+        || (outcome.succeeded() == PreparedOperation.GUARD && code.equals("SQLITE_ERROR"));
+  }
+
+  private static RuntimeException failureOf(SqlError error) {
+    return switch (error.getCode()) {
+      case "SQLITE_BUSY", "SQLITE_BUSY_SNAPSHOT" ->
+          Code.UNAVAILABLE.because("another transaction holds the database");
+      case "BLOCKED" -> Code.BLOCKED.because("a limit or a setting forbids the operation");
+      case "QUOTA_EXCEEDED" -> Code.QUOTA_EXCEEDED.because("the database has used up a quota");
+      default -> new OperationFailure(error);
+    };
+  }
+
+  private CompletableFuture<Done> readAndRun() {
+    if (++reads > MAX_READS) {
+      return failedFuture(Code.UNAVAILABLE.because("the operation " + name + " keeps changing"));
+    }
+    Stmt.Builder read = Stmt.newBuilder().setSql(READ_SQL).addArgs(PreparedOperation.text(name));
+    return look(List.of(
+            StreamRequest.newBuilder().setExecute(Execute.newBuilder().setStmt(read)).build()))
+        .thenApply(result -> storedIn(resultsOf(result).getFirst()))
+        .thenCompose(this::prepare)
+        .thenApply(operation -> operation.map(it -> it.batch(user, arguments)))
+        .handle((batch, thrown) ->
+            thrown != null ? repeatOr(thrown) : batch.map(this::run).orElseGet(this::readAndRun))
+        .thenCompose(outcome -> outcome);
+  }
+
+  private StoredOperation storedIn(StreamResult result) {
+    if (result.hasError() && !result.getError().getMessage().startsWith("no such table")) {
+      throw failureOf(result.getError());
+    }
+    List<Row> rows = result.getOk().getExecute().getResult().getRowsList();
+    if (rows.isEmpty()) {
+      cache.remove(databaseId, name);
+      throw Code.NOT_FOUND.because("there is no operation named " + name);
+    }
+    StoredOperation stored =
+        new StoredOperation(name, rows.getFirst().getValues(0), rows.getFirst().getValues(1));
+    if (rows.size() > 1) {
+      throw stored.malformed("two rows have its name");
+    }
+    return stored;
+  }
+
+  /**
+   * Has the database describe the steps. They are judged by the schema that the row goes with, so
+   * this gives nothing if the row has changed again.
+   */
+  private CompletableFuture<Optional<PreparedOperation>> prepare(StoredOperation stored) {
+    PreparedOperation cached = cache.get(databaseId, name);
+    if (cached != null && cached.stored.equals(stored)) {
+      return completedFuture(Optional.of(cached));
+    }
+    List<StepText> steps = stored.parseSteps();
+    List<StreamRequest> requests = new ArrayList<>();
+    requests.add(
+        request(
+            StepList.newBuilder()
+                .addAllSteps(PreparedOperation.opening(stored, /* onlyReads= */ true))
+                .build()));
+    for (StepText step : steps) {
+      requests.add(
+          StreamRequest.newBuilder().setDescribe(SqlText.newBuilder().setSql(step.sql())).build());
+    }
+    return look(requests)
+        .thenApply(result -> {
+          if (isOutOfDate(OperationJson.outcomeOf(result.answer()))) {
+            return Optional.empty();
+          }
+          List<DescribeResult> described =
+              resultsOf(result).subList(1, 1 + steps.size()).stream()
+                  .map(OperationCall::description)
+                  .toList();
+          PreparedOperation operation = new PreparedOperation(stored, steps, described);
+          cache.put(databaseId, operation);
+          return Optional.of(operation);
+        });
+  }
+
+  private static DescribeResult description(StreamResult result) {
+    if (result.hasError()) {
+      throw failureOf(result.getError());
+    }
+    return result.getOk().getDescribe().getResult();
+  }
+
+  /**
+   * The operation may have gone since a first call under the same key was applied. An empty batch
+   * gets that call's answer, if there is one.
+   */
+  private CompletableFuture<Done> repeatOr(Throwable refusal) {
+    if (caller.idempotencyKey().isEmpty()) {
+      return failedFuture(refusal);
+    }
+    return send(caller, List.of(request(StepList.getDefaultInstance())))
+        .thenCompose(result -> {
+          Outcome first = OperationJson.outcomeOf(result.answer());
+          return first.succeeded() > 0 && first.error().isEmpty()
+              ? completedFuture(done(result, first))
+              : failedFuture(refusal);
+        });
+  }
+
+  /** For a pipeline that only reads, so that a lost answer leaves no doubt. */
+  private CompletableFuture<Queries.Result> look(List<StreamRequest> requests) {
+    return Futures.unavailableIfLost(send(withKey(caller, ""), requests));
+  }
+
+  private CompletableFuture<Queries.Result> send(
+      Queries.Caller sender, List<StreamRequest> requests) {
+    PipelineRequest pipeline =
+        PipelineRequest.newBuilder().addAllRequests(requests).addRequests(CLOSE).build();
+    return clientLoop
+        .budget()
+        .holding(
+            access.tenant(),
+            checkedSize(pipeline),
+            () -> clientLoop.run(access.checkCurrent(), "", Buffer.of(pipeline), sender));
+  }
+
+  /** Many parameters may each take the same large argument. */
+  private long checkedSize(PipelineRequest pipeline) {
+    long bytes = 0;
+    for (Step step : pipeline.getRequests(0).getBatch().getBatch().getStepsList()) {
+      for (Value value : step.getStmt().getArgsList()) {
+        bytes += value.getSerializedSize();
+      }
+    }
+    if (bytes > clientLoop.context().limits().requestBytes()) {
+      throw Code.TOO_LARGE.because(
+          "the arguments, counted for each step that takes them, are larger than a request may be");
+    }
+    return pipeline.getSerializedSize();
+  }
+
+  private static StreamRequest request(StepList batch) {
+    return StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build();
+  }
+
+  private static List<StreamResult> resultsOf(Queries.Result result) {
+    return Records.parse(Answer.parser(), result.answer().toByteString()).getResultsList();
+  }
+
+  private static Queries.Caller withKey(Queries.Caller caller, String key) {
+    return new Queries.Caller(key, caller.waits(), caller.hangUpCheck());
+  }
+}
