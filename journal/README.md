@@ -208,3 +208,4 @@ Each file gives the state of things when it was written, under the names that th
 - [Running on Kubernetes](kubernetes.md)
 - [Showing the operator what is hot](what-is-hot.md)
 - [Stored operations, and end users' sign-in](stored-operations.md)
+- [A coding agent's tools](agent-tools.md)

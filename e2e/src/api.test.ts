@@ -24,6 +24,7 @@ import "./api/sizes.js";
 import "./api/usage.js";
 import "./api/periods.js";
 import "./api/cli.js";
+import "./api/mcp.js";
 import "./api/bench.js";
 import "./orms/drizzle.js";
 import "./orms/foreign-keys.js";

@@ -158,7 +158,7 @@ public final class Main {
   }
 
   /** A failed call's message, and what it means for trying again. */
-  static String explain(Reply<?> reply) {
+  public static String explain(Reply<?> reply) {
     if (reply.unknown()) {
       return reply.message() + OUTCOME_UNKNOWN;
     }

@@ -43,7 +43,7 @@ public record ManagementClient(EdgeClient edge, String path, String token) {
   }
 
   /** The same call, for one that may take long. */
-  ManagementClient within(Duration timeout) {
+  public ManagementClient within(Duration timeout) {
     return new ManagementClient(new EdgeClient(edge.http(), edge.url(), timeout), path, token);
   }
 
@@ -83,11 +83,11 @@ public record ManagementClient(EdgeClient edge, String path, String token) {
   }
 
   /** Creates or deletes a database. An unknown outcome is settled by asking again with one key. */
-  JsonNode idempotent(HttpMethod method, @Nullable JsonNode body) {
+  public JsonNode idempotent(HttpMethod method, @Nullable JsonNode body) {
     return idempotent(method, body, UUID.randomUUID().toString());
   }
 
-  JsonNode idempotent(HttpMethod method, @Nullable JsonNode body, String idempotencyKey) {
+  public JsonNode idempotent(HttpMethod method, @Nullable JsonNode body, String idempotencyKey) {
     Map<String, String> key = Map.of("Idempotency-Key", idempotencyKey);
     Reply<JsonNode> first = send(method, key, body);
     for (int attempt = 1; attempt < ATTEMPTS && first.unknown(); attempt++) {

@@ -156,10 +156,24 @@ public final class Target {
     return edge().database(organization().slug(), name, databaseToken(name));
   }
 
+  /** The same, with a token on these terms. */
+  public DatabaseClient database(String name, AccountClient.Grant grant) throws IOException {
+    return edge().database(organization().slug(), name, databaseToken(name, grant));
+  }
+
+  /** Whether the command acts with an organization's API token, and not as the operator. */
+  public boolean hasApiToken() {
+    return apiToken != null;
+  }
+
   /** A token with full access, for this command's own use. */
   String databaseToken(String name) throws IOException {
+    return databaseToken(name, AccountClient.Grant.FULL);
+  }
+
+  private String databaseToken(String name, AccountClient.Grant grant) throws IOException {
     AccountClient account = edge().account(organization().slug(), organization().token());
-    return account.mintDatabaseToken(name, AccountClient.Grant.FULL).join().value();
+    return account.mintDatabaseToken(name, grant).join().value();
   }
 
   /** Makes an organization the default of a local cluster. False if the target is not one. */

@@ -10,6 +10,6 @@ public final class AppCommands implements Main.MoreCommands {
   @Override
   public void addTo(CommandLine root) {
     requireNonNull(root.getSubcommands().get("db")).addSubcommand(new CheckpointCommand());
-    root.addSubcommand(new AppCommand());
+    root.addSubcommand(new AppCommand()).addSubcommand(new McpCommand());
   }
 }
