@@ -42,6 +42,19 @@ With the first five taken out together, five tests failed, one for each.
 - A tester found that SQLite skips a `require` whose value is unused, as in a subquery under `count(*)`. A check that silently passes is worse than none, so such a step is refused.
 - Verified tokens were cached by count. An app key can hold 8,000 characters, so the cache is now bounded by length.
 
+## What a call costs
+
+The goal was 1.2 times the CPU of the bare statement, and it is missed. These are the CPU times of the one node of `flotilla up --sites 1`, for each request, with 16 callers over HTTP. The statement reads or updates one row by its key.
+The four kinds took turns of 4 s, after two rounds to warm up. The machine had a load of 26 to 41 on 32 cores.
+
+| Round | Bare read | Call | Ratio | Bare write | Call | Ratio |
+|---|---|---|---|---|---|---|
+| 1 | 94 µs | 170 µs | 1.8 | 238 µs | 395 µs | 1.7 |
+| 2 | 90 µs | 162 µs | 1.8 | 197 µs | 269 µs | 1.4 |
+| 3 | 75 µs | 151 µs | 2.0 | 214 µs | 292 µs | 1.4 |
+
+It has not been profiled. A call is four statements where the bare one is one, and it takes the edge's general path, with futures and built messages, where a pipeline takes the shortcut.
+
 ## Fetching keys
 
 A tenant chooses the URL, so fetching is off until the operator names where it may go. The name is resolved once, every address is checked, and the connection goes to one of those. The JDK's HTTP client resolves again by itself, so the fetch is a plain socket on a virtual thread, with Netty's parser. A refused address gives the same failure as an unknown name.
