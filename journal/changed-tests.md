@@ -488,3 +488,4 @@ A third tester, who wrote none of them, read these changes.
 | `StreamHandoffTest` | Four tests of a stop's last steps now ask for the 3.5 s that every stop used to have. `aStopCutsNoRequestShort` was expected to fail, and now allows `SQLITE_BUSY`, which those requests get with no stop too. |
 | `ConfirmationTest`, a later life of the leader | As strict. The test changes the core by hand, and now lets the driver have its turn, since an ack comes from the published role. |
 | `PlantedBug`, with query links | `ACK_FOR_ANOTHER_LEADER_COUNTS` became two bugs of one edit each, as its checks are now in two files. Three others moved with their code, and three are new. |
+| "counts queries that have no answer yet" in `watch/busiest.ts` | Stricter. It read the status as soon as the banner turned, and failed once at that point, probably because the test before it had left slow answers in the window. It now waits for an age of 4 s and a p99 of 3 s first. |

@@ -81,13 +81,16 @@ describe("what is hot", () => {
       });
       await signIn(page, cluster.file.admin_token);
 
+      // Until then, slow answers of an earlier test may be what the percentile shows.
+      await eventually(async () => {
+        const { load } = ok(await cluster.admin<Status>("/status"));
+        assert.ok(load.longest_wait_millis >= 4_000 && (load.p99_millis ?? 0) >= 3_000);
+        assert.ok(load.running_queries > 0);
+      });
       await page
         .locator(".verdict .warn")
         .getByText(/slowest 1% of queries take [\d.]+ s, and 3 wait/)
         .waitFor();
-      const { load, nodes } = ok(await cluster.admin<Status>("/status"));
-      assert.ok(load.longest_wait_millis >= 700);
-      assert.ok(nodes.some((node) => (node.load?.running_queries ?? 0) > 0));
       streams.forEach((hangUp) => {
         hangUp.abort();
       });
