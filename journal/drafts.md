@@ -86,6 +86,24 @@ The builds ran one after the other, and the machine was quieter during the secon
 | Interactive transactions of three requests | 6.8; 6.5 | 10.6; 11.2 |
 | One database's writes | 14; 14 | 29; 35 |
 | The same with a fifth forwarded | 13; 14 | 29; 33 |
+| Over TLS, the mix with none forwarded | 48; 46 | 44; 50 |
+| Over TLS, only writes | 11; 11 | 18; 19 |
+| Ten databases of about 50 MB, the mix with none forwarded | 45; 53 | 58; 55 |
+| The same, only writes | 11; 11 | 15; 15 |
+
+The last four rows are from a later run. With ten large databases a write's median rose from 30 to 39 ms at the higher rate, and its p99 fell from 106 to under 71.
+
+### Where drafts cost something
+
+On three cores, the two client loops are full while the node's loop is two thirds idle, so moving SQL to them lowers the mixed peak. These took turns in one warm cluster.
+
+| Thousands a second, on three cores | The usual mix | Only writes |
+|---|---|---|
+| Always draft, as built | 36; 40; 42 | 14.6 |
+| Never draft | 46; 42; 48 | 10.2 |
+| Draft unless this loop's scheduler has a backlog and that of the node's loop has none | 41; 46; 45 | 15.9 |
+
+So drafts cost such a host about an eighth of its mixed peak, as the study's lending did. The third row wins most of it back with no switch by cores. It is not built in yet.
 
 Hosts of one core ran side by side at 5,000 queries a second, with no lifecycles. A query cost 302, 303 and 274 µs before, and 303, 302 and 299 after, the last under the profiler.
 
