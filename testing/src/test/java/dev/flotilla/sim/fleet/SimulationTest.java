@@ -2,8 +2,10 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.fleet.Simulation.Summary;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,9 +42,16 @@ class SimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {101, 102, 103, 104, 105, 106, 107, 108, 111})
+  @ValueSource(longs = {101, 102, 103, 104, 105, 106, 108, 111, 112})
   void aSeedReplaysExactly(long seed) {
     Summary first = Simulation.run(seed);
     assertThat(Simulation.run(seed)).isEqualTo(first);
+  }
+
+  /** The fleet's only host reboots, and the centre is lost before it has heard from it. */
+  @Test
+  @ExpectedToFail("WORKS_WITHOUT_CENTRE")
+  void soDoesOneThatMeetsTheKnownIssueOfALoneHost() {
+    aSeedReplaysExactly(107);
   }
 }
