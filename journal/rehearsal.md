@@ -37,6 +37,9 @@ The test of what is left behind found one thread: the JVM starts its thread for 
 We had guessed that the rehearsal must be long enough for the second compiler. It need not be: the stalls were the loading of classes and the first compiler, which the AOT cache starts at a method's first call.
 What is left does not depend on the count, so it is cold data: the edge's tokens and routes, and the databases' wakes.
 
+With the default of 6,000, at 5,000 queries a second over 12,000 databases on cores that other work shared, the worst 5 s had 106 ms, and no create failed. The clients were back in second 32.
+The host's resident memory went from 890 MiB to 1,470 during that rehearsal, its own growth included, and did not fall afterward. Its budget was 4,096.
+
 ## In the busiest region
 
 `bin/load region 32500:30 32500:5 return:10`, on an idle AMD machine of 32 cores, one run. Each host has five cores, and rehearsed 6,000 queries.

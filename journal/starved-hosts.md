@@ -25,3 +25,6 @@ The step `slow` of `bin/load region` puts two busy processes on each of a host's
 | Only waits for the node's loop and the workers counted as strain, and most queries now wait for a client loop. | All loops count. |
 | The share took 2 s to show, and a shard then waited 3 to 8 s. | The share is read twice a second, and waits of 400 ms count four times. |
 | The host's edge kept its clients, whoever led their databases. | Its `/ready` fails from its first hand-over until it has its CPU back. Only a host that has found a better one says so, so a fleet that is slow all over keeps its edges. |
+
+The changes were timed only together, once, on hosts of three cores at 16,000 queries a second on a busy machine. The p99 of each 5 s was 4,919, 78 and 74 ms for databases led elsewhere, of which none failed.
+For the slow host's own it was 10,000, 643 and 86 ms, and 1,431 of those queries got 429. So it recovers in 5 to 10 s, and the goal of 5 s is missed. The old code was not run at that size.
