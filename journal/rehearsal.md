@@ -50,7 +50,7 @@ A run with no rehearsal had 12 to 126 ms, but its machine's host took much of it
 
 The step `upgrade` stops the next host as soon as the last one's `/ready` allows. No query failed, but the worst 5 s had a p99 of 1,425 ms, and 676 creates got 429.
 The stops came in seconds 1, 17 and 28. A host said that it was ready when its rehearsal ended, so it was given its own shards and half of the next one's at once.
-It now says so only when its own are back.
+It now says so only when its own are back. On hosts of three cores at 16,000 a second, the stops then came in seconds 1, 35 and 66, the worst 5 s had 230 ms, and no query or create failed.
 
 ## Not built
 
