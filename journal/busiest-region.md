@@ -78,6 +78,40 @@ A create's body was parsed twice on the protocol loop, once for the audit list, 
 All of a host's loops took a hot database's connections from one stack, so each connection kept changing cores. A thread now prefers the one that it last used, and a schema that moves 256 times gets another.
 On the Intel cores this showed no gain beyond the noise: a query cost 183 µs without it, and 179 and 186 with it.
 
+## Where it stands
+
+Commit 9b2334a5 has all of the above, with paced confirmations and larger batches of writers. So these gains are of the changes together. It took turns with 9219f978, and no answer was wrong.
+The region was measured for 30 s, after 22 s at half of the load and 23 s at all of it. Every request was answered, and every query within a second. The first run lost 2% of its CPU time to the machine's host.
+
+| `bin/load region` at 65,000 | Three runs | Aim |
+|---|---|---|
+| Ordinary read, p99 | 24.5; 18.9; 15.4 | 25: met |
+| Hot read | 44; 30; 21 | 25: met once |
+| Ordinary write | 41; 36; 27 | 35: met once |
+| Hot write | 75; 70; 40 | 35: missed |
+| Create to first answer | 164; 139; 109 | 120: met once |
+| The hot site's cores; its protocol loop | 4.4; 75% | |
+
+Two more spans of 15 s followed in each cluster, each with one thing switched off. A cell has the p99 of a hot read and of a hot write. Later spans are warmer, and the second run took them in the other order.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The 30 s above | 44, 75 | 30, 70 | 21, 40 |
+| No connection for each thread | 46, 74 | 19, 37 | 19, 33 |
+| No loop holds on to its core | 39, 51 | 20, 36 | 15, 24 |
+
+So the guess about connections that change cores was wrong here too: a query cost 168 to 175 µs without that rule, and 173 to 177 with it. It should be reverted. Letting the loops move looks better, but warming explains some of that, so it needs alternating runs.
+
+| `bin/load leader`, peak of queries a second | 9219f978 | 9b2334a5 | Ratio | Its protocol loop at 90% of that |
+|---|---|---|---|---|
+| 4 cores | 12,844; 15,197; 15,197 | 32,633; 32,566; 35,496 | 2.5; 2.1; 2.3 | 55 to 60% |
+| 8 cores | 12,818; 16,429; 19,600 | 58,679; 58,679; 58,800 | 4.6; 3.6; 3.0 | 81 to 85% |
+
+These had 12,000 databases and 24 s of warm-up, and a peak was held for only 8 s. The release's two clusters ran side by side. Its peaks ended on refusals in nodes about a minute old, so they may be too low, and the ratios too high.
+At the peak of eight cores, a write's median was 330 to 440 ms and the host used 7.1 cores just below it. So the protocol loop and the cores fill at about the same rate.
+
+On hosts of one core, side by side and under two minutes old, a query of `bin/load usual 5000` among 6,000 databases cost 473, 479 and 486 µs in the release, and 493, 473 and 497 now.
+
 ## What was not kept, or not built
 
 | Idea | Outcome |
