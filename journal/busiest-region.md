@@ -75,7 +75,7 @@ A create's body was parsed twice on the protocol loop, once for the audit list, 
 
 ### A connection for each thread
 
-All of a host's loops took a hot database's connections from one stack, so each connection kept changing cores. A thread now prefers the one that it last used, and a schema that moves 256 times gets another.
+All of a host's loops took a hot database's connections from one stack, so each connection kept changing cores. A thread now prefers the one that it last used, and a schema that moves 256 times gets another. It gained nothing on the idle machine either, so commit 00fa7823 is reverted.
 On the Intel cores this showed no gain beyond the noise: a query cost 183 µs without it, and 179 and 186 with it.
 
 ## Where it stands

@@ -5,7 +5,6 @@ import com.google.common.hash.HashCode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.sql.schema.Schema;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -23,21 +22,11 @@ import org.jspecify.annotations.Nullable;
  * <em>visitor</em>: it displaces no other, and is dropped as its stream ends, while its memory is
  * still in the processor's cache. The connection is then a spare for the next miss.
  *
- * <p>A thread prefers the connection that it last used, so a busy schema gets one for each.
- *
  * <p>A warm request locks only its bucket. The pool's own lock is for misses, and for connections
  * that come, go or change their size.
  */
 public final class ConnectionPool {
   private static final int MAX_IDLE_IN_BUCKET = 32;
-
-  /**
-   * A connection that changes cores brings its memory along, so a few hundred moves cost an open.
-   */
-  private static final int MOVES_WORTH_AN_OPEN = 256;
-
-  /** No more threads than a host's loops and one worker keep using a schema. */
-  private static final int MAX_THREADS = 10;
 
   /** A connection is counted again once its size has changed by this much. */
   private static final int RECOUNT_BYTES = 8 << 10;
@@ -56,13 +45,10 @@ public final class ConnectionPool {
     private final Family family;
 
     /** The most recently used is last. */
-    private final List<Runner> idle = new ArrayList<>(1);
+    private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
 
     /** The pool's lock guards it. */
     private long lastMiss = NEVER;
-
-    /** How often a thread has found only other threads' connections. */
-    private int moves;
 
     /** How many databases have had the schema. A lost update only costs a miss. */
     int users;
@@ -77,18 +63,8 @@ public final class ConnectionPool {
       return family.spares;
     }
 
-    /** Null if it has none, or if this thread had better open one of its own. */
-    private synchronized @Nullable Runner poll(boolean mayGrow) {
-      Thread thread = Thread.currentThread();
-      for (int i = idle.size() - 1; i >= 0; i--) {
-        if (thread.equals(idle.get(i).poolEntry().lastThread)) {
-          return idle.remove(i);
-        }
-      }
-      if (mayGrow && idle.size() < MAX_THREADS && ++moves % MOVES_WORTH_AN_OPEN == 0) {
-        return null;
-      }
-      return idle.isEmpty() ? null : idle.removeLast();
+    private synchronized @Nullable Runner poll() {
+      return idle.pollLast();
     }
 
     private synchronized boolean offer(Runner runner) {
@@ -116,7 +92,6 @@ public final class ConnectionPool {
 
     private long countedBytes;
     private long usedAtMiss;
-    private @Nullable Thread lastThread;
 
     /** For the stream that has the connection. */
     boolean hasVisitor;
@@ -170,11 +145,7 @@ public final class ConnectionPool {
   }
 
   @Nullable Runner take(Bucket bucket) {
-    return take(bucket, /* mayGrow= */ hasRoom());
-  }
-
-  private @Nullable Runner take(Bucket bucket, boolean mayGrow) {
-    Runner runner = bucket.poll(mayGrow);
+    Runner runner = bucket.poll();
     if (runner != null) {
       runner.poolEntry().bucket = null;
     }
@@ -184,7 +155,7 @@ public final class ConnectionPool {
   /** For a bucket that has none: another connection of its family, or else a new one. */
   Runner takeOther(Bucket bucket, Supplier<Runner> open) {
     boolean isVisitor = onMiss(bucket);
-    Runner runner = take(bucket.spares(), /* mayGrow= */ false);
+    Runner runner = take(bucket.spares());
     if (runner == null) {
       runner = takeStale(bucket.family);
     }
@@ -236,7 +207,6 @@ public final class ConnectionPool {
     Entry entry = runner.poolEntry();
     entry.bucket = bucket;
     entry.usedAtMiss = misses.get();
-    entry.lastThread = Thread.currentThread();
     long size = runner.memoryBytes();
     if (entry.countedBytes == 0 || Math.abs(size - entry.countedBytes) >= RECOUNT_BYTES) {
       count(entry, size);
@@ -252,7 +222,7 @@ public final class ConnectionPool {
    * spare. It would otherwise push a live one out, and the next new schema would have to open one.
    */
   void onUserDeleted(Bucket bucket) {
-    Runner runner = bucket.users == 1 ? take(bucket, /* mayGrow= */ false) : null;
+    Runner runner = bucket.users == 1 ? take(bucket) : null;
     if (runner != null) {
       give(runner, bucket.spares());
     }

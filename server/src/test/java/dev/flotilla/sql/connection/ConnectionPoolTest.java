@@ -12,9 +12,6 @@ import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sqlite.Sqlite;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -52,24 +49,6 @@ class ConnectionPoolTest extends SessionFixture {
     newDatabase(2, "a", 1);
     assertThat(sessions.idleBytes()).isGreaterThan(bytes + (10 << 10));
     newDatabase(1, "b, a", 2);
-  }
-
-  @Test
-  void threadsThatKeepReadingOneSchemaGetAConnectionEach() {
-    Client client = newDatabase(1, "a", 7);
-    long opens = sessions.opens();
-    try (ExecutorService other = Executors.newSingleThreadExecutor()) {
-      Runnable takeTurns =
-          () -> {
-            CompletableFuture.runAsync(() -> assertRow(client, 7), other).join();
-            assertRow(client, 7);
-          };
-      IntStream.range(0, 10).forEach(_ -> takeTurns.run());
-      assertThat(sessions.opens()).isEqualTo(opens);
-
-      IntStream.range(0, 1_000).forEach(_ -> takeTurns.run());
-      assertThat(sessions.opens()).isEqualTo(opens + 1);
-    }
   }
 
   @ParameterizedTest
