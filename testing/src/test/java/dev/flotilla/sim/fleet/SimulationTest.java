@@ -50,7 +50,7 @@ class SimulationTest {
 
   /** The fleet's only host reboots, and the centre is lost before it has heard from it. */
   @Test
-  @ExpectedToFail("WORKS_WITHOUT_CENTRE")
+  @ExpectedToFail("WORKS_WITHOUT_CENTRE: after PT30S, still [read in org-0/db-1 at site-1-a")
   void soDoesOneThatMeetsTheKnownIssueOfALoneHost() {
     aSeedReplaysExactly(107);
   }
