@@ -13,7 +13,7 @@ pgJDBC's connection parameters, Netty's `MessageAggregator` and the Hrana 3 spec
 | SQLite | The file header's version is information. | Every commit rewrites it, so it can say which library last wrote. But an upload can claim any. | It is the [mark](sqlite-versions.md), and uploads are stamped. |
 | pgJDBC | It connects to a server that can write. | Given several hosts it takes the first that answers, even a standby. | `targetServerType=primary`. Not run against a standby. |
 | pgJDBC | Our `options` always apply. | The URL's own replace them, and with them the limit on an idle transaction. | They are `SET` on each connection. |
-| PostgreSQL | A statement ends when the driver gives up. | It goes on waiting for its lock, and keeps a connection. | `statement_timeout`. |
+| PostgreSQL | A statement ends when the driver gives up. | It goes on waiting for its lock, and keeps a connection. | The driver cancels it first. |
 | pgJDBC | Only its exceptions quote the URL. | It also logs one that it cannot parse. | Its log is off, and the URL is checked with the fleet file. |
 | Netty | Joining WebSocket fragments is linear. | It copies all that it has after each 1,024. | A message has at most 16,384. |
 | Netty | A client's fault is an `IOException` or a `DecoderException`. | Hanging up inside a message is neither, so anyone could fill the log with stack traces. Found by the fuzzer. | Any `CodecException` is the client's. |

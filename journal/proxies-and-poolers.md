@@ -7,7 +7,7 @@ A study put real nginx, HAProxy and PgBouncer around a fleet, and ran Turso's dr
 | HAProxy checks with `OPTIONS`, and always got 204 | Only an `OPTIONS` with an `Origin` is a preflight. Another is answered as a `GET` on the pages that need no token. | Reading every such `OPTIONS` as a `GET`. A bare `option httpchk` asks for `/`, so an upgrade could have marked every edge as down. |
 | Proxies cut a socket after 50 s of silence | A ping every 15 s, as event streams have. The client still has a minute to take it. | Shortening the patience too, which would close slow clients that worked. |
 | The JVM keeps an address for 30 s | The security properties, set to 1 s as the node starts. | The system properties. The JDK's own `java.security` sets the time for failures, and wins over them. |
-| A pooler lends a session for one transaction | No named statements. The three settings go ahead of each statement with `set_config(…, true)`, in the same implicit transaction and round trip. | `BEGIN; SET LOCAL …; COMMIT` around each append: a second round trip, and a paused sequencer would hold a lock. Settings of the role: they need a right that the manual does not ask for. |
+| A pooler lends a session for one transaction | No named statements. Each write makes its transaction's settings with `set_config(…, true)` in its own `WHERE`, and the driver cancels a statement after 9 s. | A query for the settings ahead of each statement: built first, and it doubled the store's operations. `BEGIN; SET LOCAL …; COMMIT` around each append: a second round trip, and a paused sequencer would hold a lock. Settings of the role: they need a right that the manual does not ask for. |
 | Go's pool sends no `ROLLBACK` after a failed `COMMIT` | A refused lone `COMMIT` ends the lost transaction. Its baton still accepts one `ROLLBACK`. | Plain autocommit. The JavaScript driver's `transaction()` sends a `ROLLBACK` outside any `try`, so "no transaction is active" would have hidden `OUTCOME_UNKNOWN`. |
 | Python's driver sends `:a` for `@a` | Another prefix counts only if the parameter would get nothing, and if exactly one name fits. | Matching all names without prefixes, which changes the answer of calls that work today. |
 | libSQL turns to gRPC for good if its first call gets a 403 | That call succeeds despite a refusal that may pass, and the next one gets it. | Sparing it every 403, as I first did. That broke the promise that a token for tables gets one, which the checker noticed. |

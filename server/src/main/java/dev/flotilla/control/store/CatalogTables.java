@@ -19,14 +19,14 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The SQL behind {@link CatalogStore}, on one connection. Its calls block. */
+/**
+ * The SQL behind {@link CatalogStore}, on one connection. Its calls block. The first statement of
+ * each transaction that changes rows has the {@link Dialect#guard}.
+ */
 final class CatalogTables {
   /** A table of its own, so that looking at another fleet's store changes none of its tables. */
   private static final String CREATE_FLEET =
       "CREATE TABLE IF NOT EXISTS flotilla_fleet (id INTEGER PRIMARY KEY, fleet TEXT NOT NULL)";
-
-  private static final String BIND =
-      "INSERT INTO flotilla_fleet VALUES (1, ?) ON CONFLICT (id) DO NOTHING";
 
   private static final String CREATE_HEAD =
       """
@@ -49,27 +49,12 @@ final class CatalogTables {
       LEFT JOIN flotilla_feed ON sequence = (SELECT max(sequence) FROM flotilla_feed)
       """;
 
-  /** The format is the level of the catalog. Format 1 had no {@code flotilla_fleet}. */
-  private static final String CLAIM =
-      """
-      INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ?
-      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch, format = CASE
-        WHEN flotilla_head.format < excluded.format THEN excluded.format ELSE flotilla_head.format END
-      WHERE flotilla_head.epoch < excluded.epoch
-      """;
-
   private static final String READ =
       """
       SELECT sequence, checksum, entry FROM (
         SELECT *, sum(length(entry)) OVER (ORDER BY sequence) AS bytes
         FROM (SELECT * FROM flotilla_feed WHERE sequence > ? ORDER BY sequence LIMIT ?) AS page
       ) AS sized WHERE bytes <= ? ORDER BY sequence
-      """;
-
-  private static final String MOVE_HORIZON =
-      """
-      UPDATE flotilla_head SET trimmed = ?, expired = ?
-      WHERE epoch = ? AND (SELECT fleet FROM flotilla_fleet) = ?
       """;
 
   private final Connection connection;
@@ -111,9 +96,15 @@ final class CatalogTables {
     }
   }
 
+  /** The format is the level of the catalog. Format 1 had no {@code flotilla_fleet}. */
   void claim(long epoch) throws SQLException {
-    update(BIND, List.of(fleet));
-    updateOrRefuse(CLAIM, List.of(Release.FIRST_LEVEL, epoch, fleet));
+    update("INSERT INTO flotilla_fleet SELECT 1, ? WHERE %s ON CONFLICT (id) DO NOTHING".formatted(dialect.guard()), List.of(fleet));
+    updateOrRefuse("""
+      INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ? AND %s
+      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch, format = CASE
+        WHEN flotilla_head.format < excluded.format THEN excluded.format ELSE flotilla_head.format END
+      WHERE flotilla_head.epoch < excluded.epoch
+      """.formatted(dialect.guard()), List.of(Release.FIRST_LEVEL, epoch, fleet));
   }
 
   /** A failure may leave a transaction open, so the caller must then close the connection. */
@@ -144,9 +135,9 @@ final class CatalogTables {
         """
         INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
         WHERE (SELECT epoch FROM flotilla_head) = ? AND (SELECT fleet FROM flotilla_fleet) = ?
-          AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ?
+          AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ? AND %s
         """
-            .formatted(String.join(",", nCopies(entries.size(), "(?,?,?)"))),
+            .formatted(String.join(",", nCopies(entries.size(), "(?,?,?)")), dialect.guard()),
         values);
   }
 
@@ -187,7 +178,10 @@ final class CatalogTables {
 
   private void beginByMovingHorizon(long epoch, Horizon horizon) throws SQLException {
     connection.setAutoCommit(false);
-    updateOrRefuse(MOVE_HORIZON, List.of(horizon.getTrimmed(), horizon.getExpired(), epoch, fleet));
+    updateOrRefuse("""
+      UPDATE flotilla_head SET trimmed = ?, expired = ?
+      WHERE epoch = ? AND (SELECT fleet FROM flotilla_fleet) = ? AND %s
+      """.formatted(dialect.guard()), List.of(horizon.getTrimmed(), horizon.getExpired(), epoch, fleet));
   }
 
   /** JDBC commits the open transaction when auto-commit comes back on. */
@@ -208,19 +202,17 @@ final class CatalogTables {
   }
 
   private PreparedStatement prepare(String sql) throws SQLException {
-    return connection.prepareStatement(dialect.preamble() + sql);
+    PreparedStatement statement = connection.prepareStatement(sql);
+    statement.setQueryTimeout(dialect.cancelSeconds());
+    return statement;
   }
 
-  /** Leaves the statement at its own result, past the preamble's. */
-  private PreparedStatement execute(PreparedStatement statement, List<?> values)
+  private static PreparedStatement execute(PreparedStatement statement, List<?> values)
       throws SQLException {
     for (int i = 0; i < values.size(); i++) {
       statement.setObject(i + 1, values.get(i));
     }
     statement.execute();
-    if (!dialect.preamble().isEmpty()) {
-      statement.getMoreResults();
-    }
     return statement;
   }
 

@@ -15,31 +15,37 @@ enum Dialect {
           // Given several hosts, the driver would stay with a standby that can write nothing.
           "targetServerType", "primary",
           // Behind a pooler, a named statement would stay with a session that others then get.
-          "prepareThreshold", "0"),
-      // A sequencer that is paused in a transaction must not lock its successor out, and a
-      // statement
-      // that the driver has given up on must not go on waiting for a lock, with a connection of the
-      // server's. A server that confirms commits before they are on its disk would lose a restored
-      // catalog, of which there is no other copy.
+          "prepareThreshold", "0",
+          "cancelSignalTimeout", "1"),
+      // A statement that the driver gives up on must not go on waiting for a lock, with a
+      // connection of the server's.
+      /* cancelSeconds= */ 9,
+      // A sequencer that is paused in a transaction must not lock its successor out. A server that
+      // confirms commits before they are on its disk would lose a restored catalog, of which there
+      // is no other copy.
       """
-      SELECT set_config('idle_in_transaction_session_timeout', '2000', true),
-        set_config('statement_timeout', '9000', true),
-        CASE current_setting('synchronous_commit')
-          WHEN 'off' THEN set_config('synchronous_commit', 'on', true) END;
+      set_config('idle_in_transaction_session_timeout', '2000', true)
+        || CASE current_setting('synchronous_commit')
+          WHEN 'off' THEN set_config('synchronous_commit', 'on', true) ELSE '' END IS NOT NULL
       """),
 
   /** The write-ahead log and the busy timeout let two control processes share the file. */
   SQLITE(
-      "INTEGER", Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"), "");
+      "INTEGER",
+      Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"),
+      /* cancelSeconds= */ 0,
+      "TRUE");
 
   private final String keyType;
   private final ImmutableMap<String, String> settings;
-  private final String preamble;
+  private final int cancelSeconds;
+  private final String guard;
 
-  Dialect(String keyType, Map<String, String> settings, String preamble) {
-    this.preamble = preamble;
+  Dialect(String keyType, Map<String, String> settings, int cancelSeconds, String guard) {
     this.keyType = keyType;
     this.settings = ImmutableMap.copyOf(settings);
+    this.cancelSeconds = cancelSeconds;
+    this.guard = guard;
   }
 
   static Dialect of(String url) {
@@ -59,12 +65,18 @@ enum Dialect {
     return keyType;
   }
 
+  /** After how long a statement is cancelled, or 0 for never. */
+  int cancelSeconds() {
+    return cancelSeconds;
+  }
+
   /**
-   * Empty, or one query to send ahead of each statement, in its transaction and its round trip.
-   * Settings of the session would not do, since a pooler lends a session for one transaction only.
+   * A condition that always holds, and makes the settings of the transaction that evaluates it.
+   * Settings of the session would not do, since a pooler lends a session for one transaction only,
+   * and a statement of their own would double the store's operations.
    */
-  String preamble() {
-    return preamble;
+  String guard() {
+    return guard;
   }
 
   Properties settings() {

@@ -7,6 +7,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,5 +49,24 @@ class PostgresCatalogStoreTest extends JdbcCatalogStoreContract {
 
     postgres.start();
     assertThat(await(store.read(0))).isEqualTo(entries(1, 1, 3));
+  }
+
+  @Test
+  void aStatementThatIsGivenUpWaitsForNoLock() throws SQLException {
+    CatalogStore store = claimed(1);
+    try (Connection other = DriverManager.getConnection(url());
+        Statement statement = other.createStatement()) {
+      other.setAutoCommit(false);
+      statement.execute("LOCK TABLE flotilla_feed");
+
+      assertThat(failureOf(store.append(1, 0, entries(1, 1, 1))).mayHaveApplied()).isTrue();
+
+      String waiting = "SELECT FROM pg_locks WHERE NOT granted";
+      for (int tries = 0; statement.executeQuery(waiting).next(); tries++) {
+        assertThat(tries).as("looks at a statement that still waits").isLessThan(600);
+        statement.execute("SELECT pg_sleep(0.05)");
+      }
+    }
+    assertThat(await(store.read(0))).isEmpty();
   }
 }

@@ -72,9 +72,14 @@ record Aftermath(List<List<Sample>> seconds) {
     return counts;
   }
 
+  /** A query that failed counts as one that timed out, however soon it failed. */
   String figures(Duration timeout) {
     long longestNanos =
-        seconds.stream().flatMap(List::stream).mapToLong(Sample::waitNanos).max().orElse(0);
+        seconds.stream()
+            .flatMap(List::stream)
+            .mapToLong(sample -> sample.chargedNanos(timeout))
+            .max()
+            .orElse(0);
     return "p99 ms %s, and of each 5 s %s, longest %s, failed %s"
         .formatted(
             p99sOfEach(seconds.size(), timeout).getFirst(),

@@ -47,12 +47,13 @@ record Outages(Driver driver, ClusterFile cluster, LocalFleet fleet, List<Intege
     return String.format(
         Locale.ROOT,
         "crash %.0f/s for %s s: 99%% answered from second %s, and within a second from %s, creates"
-            + " from %s; %% answered in each 5 s: %s; failed %s",
+            + " from %s; p99 ms of each 10 s: %s; %% answered in each 5 s: %s; failed %s",
         rate,
         seconds,
         aftermath.secondsUntil(isRight),
         aftermath.secondsUntil(sample -> !driver.isLate(sample)),
         run.creates(killedNanos, seconds).secondsUntil(isRight),
+        aftermath.p99sOfEach(10, driver.timeout()),
         aftermath.percentagesOfFives(isRight),
         aftermath.failures());
   }

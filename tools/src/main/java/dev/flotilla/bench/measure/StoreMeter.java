@@ -14,17 +14,14 @@ import picocli.CommandLine.Option;
 public final class StoreMeter {
   private static final int LABEL_LENGTH = 72;
 
-  /**
-   * PostgreSQL 15 counts a prepared COMMIT only once, so each BEGIN stands for its end as well. A
-   * statement's settings travel with it, and are no operation of their own.
-   */
+  /** PostgreSQL 15 counts a prepared COMMIT only once, so each BEGIN stands for its end as well. */
   private static final String CALLS =
       """
       SELECT CASE query WHEN 'BEGIN' THEN 'BEGIN, and its end' ELSE query END,
         CASE query WHEN 'BEGIN' THEN 2 * calls ELSE calls END, rows
       FROM pg_stat_statements JOIN pg_database ON dbid = pg_database.oid
       WHERE datname = current_database() AND query NOT IN ('COMMIT', 'ROLLBACK')
-        AND query NOT LIKE '%pg_stat_statements%' AND query NOT LIKE 'SELECT set_config(%'
+        AND query NOT LIKE '%pg_stat_statements%'
       """;
 
   @Option(

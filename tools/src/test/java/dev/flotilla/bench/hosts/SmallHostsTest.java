@@ -7,6 +7,7 @@ import dev.flotilla.bench.app.App;
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.measure.Metrics;
 import dev.flotilla.bench.measure.Sample;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -83,6 +84,16 @@ class SmallHostsTest {
     }
     assertThat(Aftermath.of(samples, 0, 10).secondsUntil(it -> it.verdict().equals(Verdict.RIGHT)))
         .isEqualTo(5);
+  }
+
+  @Test
+  void aQuickFailureCountsAsATimeOut() {
+    long nowNanos = System.nanoTime();
+    Verdict refused = new Verdict.Failed("503", /* mayHaveApplied= */ false);
+    List<Sample> samples = List.of(new Sample(Sample.Kind.WARM_READ, "app", nowNanos, refused));
+
+    assertThat(Aftermath.of(samples, nowNanos, 1).figures(Duration.ofHours(1)))
+        .contains("longest 3600000,");
   }
 
   @Test
