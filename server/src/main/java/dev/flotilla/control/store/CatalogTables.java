@@ -98,13 +98,19 @@ final class CatalogTables {
 
   /** The format is the level of the catalog. Format 1 had no {@code flotilla_fleet}. */
   void claim(long epoch) throws SQLException {
-    update("INSERT INTO flotilla_fleet SELECT 1, ? WHERE %s ON CONFLICT (id) DO NOTHING".formatted(dialect.guard()), List.of(fleet));
-    updateOrRefuse("""
-      INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ? AND %s
-      ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch, format = CASE
-        WHEN flotilla_head.format < excluded.format THEN excluded.format ELSE flotilla_head.format END
-      WHERE flotilla_head.epoch < excluded.epoch
-      """.formatted(dialect.guard()), List.of(Release.FIRST_LEVEL, epoch, fleet));
+    update(
+        "INSERT INTO flotilla_fleet SELECT 1, ? WHERE %s ON CONFLICT (id) DO NOTHING"
+            .formatted(dialect.guard()),
+        List.of(fleet));
+    updateOrRefuse(
+        """
+        INSERT INTO flotilla_head SELECT 1, ?, ?, 0, 0 FROM flotilla_fleet WHERE fleet = ? AND %s
+        ON CONFLICT (id) DO UPDATE SET epoch = excluded.epoch, format = CASE
+          WHEN flotilla_head.format < excluded.format THEN excluded.format ELSE flotilla_head.format END
+        WHERE flotilla_head.epoch < excluded.epoch
+        """
+            .formatted(dialect.guard()),
+        List.of(Release.FIRST_LEVEL, epoch, fleet));
   }
 
   /** A failure may leave a transaction open, so the caller must then close the connection. */
@@ -178,10 +184,13 @@ final class CatalogTables {
 
   private void beginByMovingHorizon(long epoch, Horizon horizon) throws SQLException {
     connection.setAutoCommit(false);
-    updateOrRefuse("""
-      UPDATE flotilla_head SET trimmed = ?, expired = ?
-      WHERE epoch = ? AND (SELECT fleet FROM flotilla_fleet) = ? AND %s
-      """.formatted(dialect.guard()), List.of(horizon.getTrimmed(), horizon.getExpired(), epoch, fleet));
+    updateOrRefuse(
+        """
+        UPDATE flotilla_head SET trimmed = ?, expired = ?
+        WHERE epoch = ? AND (SELECT fleet FROM flotilla_fleet) = ? AND %s
+        """
+            .formatted(dialect.guard()),
+        List.of(horizon.getTrimmed(), horizon.getExpired(), epoch, fleet));
   }
 
   /** JDBC commits the open transaction when auto-commit comes back on. */
