@@ -91,6 +91,9 @@ final class Compare implements Callable<Integer> {
           "Flotilla's sites are in one region, so that each can have a hot database's copy.")
   boolean inOneRegion;
 
+  @Option(names = "--tls", description = "Flotilla uses TLS, with clients and between its nodes.")
+  boolean hasTls;
+
   @Option(names = "--first-core", defaultValue = "0")
   int firstCore;
 
@@ -166,7 +169,8 @@ final class Compare implements Callable<Integer> {
               allCores,
               new EdgeChoice(homeEdges, remoteShare, balanced),
               smallHosts ? cores - 1 : 0,
-              inOneRegion ? List.of("--regions=1") : List.of());
+              inOneRegion ? List.of("--regions=1") : List.of(),
+              hasTls);
         });
   }
 

@@ -1,14 +1,14 @@
 package dev.flotilla.compare;
 
-import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.flotilla.client.ClusterFile;
-import dev.flotilla.client.EdgeClient;
-import dev.flotilla.client.Http;
-import dev.flotilla.client.Sql;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,13 +28,15 @@ final class FlotillaTarget implements Target {
   private final String dir;
   private final EdgeChoice choice;
   private final Cores warmUpCores;
-  private final Http management = new Http();
+  private final Clients clients;
   private final ClusterFile cluster;
   private final List<JsonPort> edges;
   private final String apiToken;
 
   /** By process id, for the nodes that have been given one core. */
   private final Map<Long, Cores> pinned = new HashMap<>();
+
+  private volatile Via via = Via.HTTP;
 
   /**
    * @param checkout the folder of the build to run
@@ -49,12 +51,14 @@ final class FlotillaTarget implements Target {
       Cores warmUpCores,
       EdgeChoice choice,
       int pinnedHosts,
-      List<String> upOptions)
+      List<String> upOptions,
+      boolean hasTls)
       throws IOException {
     this.servers = servers;
     this.program = checkout.resolve("bin/flotilla").toString();
     this.dir = servers.dir().resolve("cluster").toString();
     this.choice = choice;
+    this.clients = clients;
     this.warmUpCores = warmUpCores;
     String sites = "--sites=" + (pinnedHosts == 0 ? DEFAULT_SITES : pinnedHosts);
     String options =
@@ -73,23 +77,50 @@ final class FlotillaTarget implements Target {
             "--port",
             "" + servers.firstPort());
     up.addAll(upOptions);
+    if (hasTls) {
+      up.add("--node-tls");
+    }
     servers.run(up.toArray(String[]::new));
+    SslContext tls = hasTls ? restartWithTls(up) : null;
     this.cluster = ClusterFile.read(Path.of(dir));
     if (pinnedHosts > 0) {
       pinNodes(pinnedHosts);
     }
     this.edges =
-        cluster.edges().stream().map(it -> new JsonPort(clients, it.url().getPort())).toList();
+        cluster.edges().stream().map(it -> new JsonPort(clients, it.url().getPort(), tls)).toList();
     this.apiToken =
-        edge(0).admin(cluster.adminToken()).createOrganization(ORGANIZATION, null).join().value();
+        edges
+            .getFirst()
+            .post(
+                "/admin/v1/organizations",
+                cluster.adminToken(),
+                "{\"slug\":\"" + ORGANIZATION + "\"}")
+            .join()
+            .required("api_token")
+            .asText();
   }
 
   @Override
   public CompletableFuture<Database> create(Tenant tenant) {
-    return edge(tenant.number())
-        .account(ORGANIZATION, apiToken)
-        .createDatabase(tenant.name(), "default", "")
-        .thenCompose(created -> setUp(tenant, created.value().token()));
+    JsonPort home = edges.get(tenant.number() % edges.size());
+    String body = "{\"name\":\"" + tenant.name() + "\",\"group\":\"default\",\"token\":true}";
+    return home.post("/v1/organizations/" + ORGANIZATION + "/databases", apiToken, body)
+        .thenCompose(created -> {
+          HranaDatabase database =
+              new HranaDatabase(tenant, clients, ORGANIZATION, created.required("jwt").asText());
+          Database queried =
+              (write, id) ->
+                  choice.send(
+                      tenant.number(),
+                      edges.size(),
+                      edge -> database.query(edges.get(edge), via, write, id));
+          return database.setUp(home).thenApply(_ -> queried);
+        });
+  }
+
+  @Override
+  public void use(Via via) {
+    this.via = via;
   }
 
   /** Compilers get a tenth of a full core, so a small host would take minutes to warm up. */
@@ -109,7 +140,6 @@ final class FlotillaTarget implements Target {
 
   @Override
   public void close() {
-    management.close();
     servers.run(program, "down", "--dir", dir);
   }
 
@@ -124,44 +154,15 @@ final class FlotillaTarget implements Target {
     }
   }
 
-  private CompletableFuture<Database> setUp(Tenant tenant, String token) {
-    return edge(tenant.number())
-        .database(ORGANIZATION, tenant.name(), token)
-        .transaction(tenant.setUp().stream().map(Sql::of).toList())
-        .thenApply(reply -> {
-          if (reply.value().failure().isPresent()) {
-            throw new IllegalStateException(reply.value().failure().get().message());
-          }
-          return (write, id) -> query(tenant, token, write, id);
-        });
-  }
-
-  private CompletableFuture<Item> query(Tenant tenant, String token, boolean write, int id) {
-
-    String pipeline =
-        "{\"baton\":null,\"requests\":[{\"type\":\"execute\",\"stmt\":{\"sql\":\""
-            + tenant.statement(write)
-            + "\",\"args\":[{\"type\":\"integer\",\"value\":\""
-            + id
-            + "\"}]}},{\"type\":\"close\"}]}";
-    String path = "/db/" + ORGANIZATION + "/" + tenant.name() + "/v2/pipeline";
-    return choice
-        .send(tenant.number(), edges.size(), edge -> edges.get(edge).post(path, token, pipeline))
-        .thenApply(FlotillaTarget::item);
-  }
-
-  private static Item item(JsonNode answer) {
-    JsonNode rows = answer.path("results").path(0).path("response").path("result").path("rows");
-    if (rows.size() != 1) {
-      throw new IllegalStateException("not one row: " + answer);
-    }
-    JsonNode row = rows.get(0);
-    return new Item(
-        Long.parseLong(row.path(0).path("value").asText()), row.path(1).path("value").asText());
-  }
-
-  private EdgeClient edge(int number) {
-    var url = cluster.edges().get(number % cluster.edges().size()).url();
-    return new EdgeClient(management, url, Duration.ofSeconds(60));
+  /** Only a fleet file can give TLS to an edge on loopback, so the cluster is started twice. */
+  private SslContext restartWithTls(List<String> up) throws IOException {
+    close();
+    File file = Path.of(dir, "fleet.json").toFile();
+    ObjectMapper json = new ObjectMapper();
+    json.writeValue(file, ((ObjectNode) json.readTree(file)).put("edge_tls", true));
+    File authority = Path.of(dir, "ca.crt").toFile();
+    up.add(1, "SSL_CERT_FILE=" + authority);
+    servers.run(up.toArray(String[]::new));
+    return SslContextBuilder.forClient().trustManager(authority).build();
   }
 }

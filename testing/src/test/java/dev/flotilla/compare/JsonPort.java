@@ -4,15 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseDecoder;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Posts JSON to one HTTP server, on connections of the calling loop's own. */
 final class JsonPort {
@@ -21,9 +25,15 @@ final class JsonPort {
 
   private final Clients clients;
   private final int port;
+  private final @Nullable SslContext tls;
   private final List<Pool<FullHttpResponse>> pools;
 
   JsonPort(Clients clients, int port) {
+    this(clients, port, /* tls= */ null);
+  }
+
+  JsonPort(Clients clients, int port, @Nullable SslContext tls) {
+    this.tls = tls;
     this.clients = clients;
     this.port = port;
     Pool.Limits limits = new Pool.Limits(clients.connectionsPerLoop(), 1);
@@ -36,9 +46,21 @@ final class JsonPort {
                     limits,
                     FullHttpResponse.class,
                     pipeline ->
-                        pipeline.addLast(
-                            new HttpResponseDecoder(), new HttpObjectAggregator(ANSWER_BYTES))))
+                        secure(pipeline)
+                            .addLast(
+                                new HttpResponseDecoder(), new HttpObjectAggregator(ANSWER_BYTES))))
             .toList();
+  }
+
+  int number() {
+    return port;
+  }
+
+  /** Adds TLS to a new connection, if the server has it. */
+  ChannelPipeline secure(ChannelPipeline pipeline) {
+    return tls == null
+        ? pipeline
+        : pipeline.addLast(tls.newHandler(pipeline.channel().alloc(), "127.0.0.1", port));
   }
 
   /** All of it is ASCII. */
@@ -74,8 +96,12 @@ final class JsonPort {
       throw new IllegalStateException(
           response.status() + ": " + response.content().toString(UTF_8));
     }
+    return parse(response.content());
+  }
+
+  static JsonNode parse(ByteBuf json) {
     try {
-      return JSON.readTree(ByteBufUtil.getBytes(response.content()));
+      return JSON.readTree(ByteBufUtil.getBytes(json));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

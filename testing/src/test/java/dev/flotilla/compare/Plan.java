@@ -27,6 +27,18 @@ final class Plan {
       description = "Query only this many of the databases. Each is measured.")
   List<Integer> activeCounts = List.of(Integer.MAX_VALUE);
 
+  @Option(
+      names = "--via",
+      split = ",",
+      defaultValue = "http",
+      description = "For Flotilla, also: websocket, batch and interactive. Each is measured.")
+  List<Via> ways;
+
+  @Option(
+      names = "--large",
+      description = "End with this many databases of about 50 MB, whose rows are used evenly.")
+  int large;
+
   @Option(names = "--writes", split = ",", defaultValue = "0.1", description = "Each is measured.")
   List<Double> writeShares;
 

@@ -1,5 +1,7 @@
 package dev.flotilla.compare;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +22,11 @@ interface Target extends AutoCloseable {
 
   /** Says how many databases the next queries go to, for a client that sizes its pools by that. */
   default void expect(int activeDatabases) {}
+
+  /** Says how the next queries are sent. */
+  default void use(Via via) {
+    checkArgument(via == Via.HTTP, "only Flotilla takes --via %s", via);
+  }
 
   /** Hears when a warm-up begins and ends. */
   default void setWarmingUp(boolean isWarmingUp) throws IOException {}

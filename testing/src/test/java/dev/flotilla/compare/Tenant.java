@@ -11,11 +11,18 @@ import java.util.stream.IntStream;
  * @param number its place in the order of popularity, which also decides where it lives
  * @param ownSchema whether its table, a column and so its statements are unlike any other's
  */
-record Tenant(int number, boolean ownSchema) {
+record Tenant(int number, boolean ownSchema, int rows) {
   static final int ROWS = 50;
 
+  /** About 50 MB. */
+  static final int LARGE_ROWS = 850_000;
+
+  Tenant(int number, boolean ownSchema) {
+    this(number, ownSchema, ROWS);
+  }
+
   String name() {
-    return (ownSchema ? "own" : "db") + number;
+    return (rows > ROWS ? "large" : ownSchema ? "own" : "db") + number;
   }
 
   String table() {
@@ -24,14 +31,21 @@ record Tenant(int number, boolean ownSchema) {
 
   /** The first transaction. */
   List<String> setUp() {
-    String rows =
-        IntStream.range(0, ROWS)
-            .mapToObj(id -> "(" + id + ", 0, '" + label(id) + "')")
-            .collect(joining(", "));
     return List.of(
         "CREATE TABLE %s (id INTEGER PRIMARY KEY, count INTEGER, label VARCHAR(99)%s)"
             .formatted(table(), ownSchema ? ", note_" + number + " VARCHAR(99)" : ""),
-        "INSERT INTO " + table() + " (id, count, label) VALUES " + rows);
+        "INSERT INTO " + table() + " (id, count, label) " + allRows());
+  }
+
+  private String allRows() {
+    if (rows > ROWS) {
+      return ("WITH RECURSIVE n(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM n WHERE i < %s)"
+              + " SELECT i, 0, 'item ' || i || '%s' FROM n")
+          .formatted(rows - 1, labelEnd());
+    }
+    return IntStream.range(0, rows)
+        .mapToObj(id -> "(" + id + ", 0, '" + label(id) + "')")
+        .collect(joining(", ", "VALUES ", ""));
   }
 
   /** A statement that takes a row's id, and gives its count and label. */
@@ -42,6 +56,10 @@ record Tenant(int number, boolean ownSchema) {
   }
 
   String label(int id) {
-    return "item " + id + " of the tenant whose name is " + name();
+    return "item " + id + labelEnd();
+  }
+
+  private String labelEnd() {
+    return " of the tenant whose name is " + name();
   }
 }

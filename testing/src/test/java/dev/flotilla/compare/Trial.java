@@ -1,5 +1,7 @@
 package dev.flotilla.compare;
 
+import static com.google.common.base.Ascii.toLowerCase;
+
 import dev.flotilla.bench.load.Popularity;
 import dev.flotilla.compare.Meter.Measured;
 import dev.flotilla.compare.Meter.Sent;
@@ -56,17 +58,32 @@ final class Trial {
         int active = Math.min(wanted, databases);
         // Zipf's tail would otherwise meet its first write, and prepare it, while it is measured.
         repeat(active, number -> new Sent(true, workload.query((int) number, true)));
-        for (double writes : plan.writeShares) {
-          double peak = measureClosed(active, writes, plan.clientCounts, variant);
-          for (double rate : plan.openRates) {
-            measureOpen(active, writes, rate, peak, variant);
-          }
+        for (Via via : plan.ways) {
+          target.use(via);
+          measure(active, via == Via.HTTP ? variant : " " + toLowerCase(via.name()));
         }
+        target.use(Via.HTTP);
       }
     }
     if (plan.hot) {
       measureClosed(1, 0, List.of(HOT_CLIENTS), "");
       measureClosed(1, 1, List.of(HOT_CLIENTS), "");
+    }
+    if (plan.large > 0) {
+      for (int number = 0; number < plan.large; number++) {
+        workload.create(new Tenant(number, /* ownSchema= */ false, Tenant.LARGE_ROWS)).join();
+      }
+      servers.flushDisk();
+      measure(plan.large, " large");
+    }
+  }
+
+  private void measure(int active, String variant) throws IOException {
+    for (double writes : plan.writeShares) {
+      double peak = measureClosed(active, writes, plan.clientCounts, variant);
+      for (double rate : plan.openRates) {
+        measureOpen(active, writes, rate, peak, variant);
+      }
     }
   }
 
