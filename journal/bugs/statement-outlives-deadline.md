@@ -48,5 +48,9 @@ The first is gone, and a program is now weighed before that matters. `RunawayTes
 **Limits.** SQLite checks a loop only every 1,000 instructions, so one more run of under that many can begin unchecked, and overrun by a few seconds. The bound is on processor time, so a starved worker ends later by the clock. A dump's statements have only the fixed bound of 17 s a run.
 An `integrity_check` is not weighed, since explaining a `PRAGMA` can apply it. Its values come from columns, so abandoning stops it.
 
+**The code depended on the machine's speed.** A run may end a second after its time, and the watchdog answers without the worker after that same second. So on a slow or shared core the watchdog came first,
+and the client got `BAD_REQUEST`, which means a malformed request, where the limits promise `SQLITE_INTERRUPT`. It failed an end-to-end test twice in full runs, and we first put that down to busy cores.
+No margin would do, since a worker can be starved for any time. From level 6 both ways give the same code.
+
 **The tests were too loose,** as a reviewer found. The statements that `RunawayTest` gives 1 s are refused within 60 ms of processor time, so its limit is now that second, and not 3 s.
 `manySlowCallsWithNoLoopCanBeStopped` is back, by processor time, and `aShortLoopOfSlowCallsLooksAtTheClock` shows the loop with no timing at all. Both are expected to fail. The one fix for the loop is the check at each turn, which was the first of the two slips.

@@ -18,6 +18,8 @@ public final class Failure extends RuntimeException {
   public enum Code {
     BAD_REQUEST(1, 400),
     STREAM_EXPIRED(2, 400),
+    /** The request ran out of time, and its statement did not stop to say so itself. */
+    SQLITE_INTERRUPT(32, 400),
     UNAUTHORIZED(3, 401),
     FORBIDDEN(4, 403),
     /** The account is over its storage limit. */

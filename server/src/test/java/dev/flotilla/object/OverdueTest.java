@@ -33,6 +33,16 @@ class OverdueTest extends OneDatabase {
   }
 
   @Test
+  void onceEveryEdgeKnowsTheCodeItGetsThatOfAnyOtherRequestOutOfTime() {
+    raiseLevel();
+
+    var failure = world.awaitFailure(sendOverdue(() -> {}));
+
+    assertThat(failure.code()).isEqualTo(Code.SQLITE_INTERRUPT);
+    assertThat(failure).hasMessageContaining("could not be interrupted");
+  }
+
+  @Test
   void theDatabasesOtherStreamsOutliveIt() {
     String baton = rig.run(rig.open(database, "CREATE TEMP TABLE mine (v)")).getBaton();
 

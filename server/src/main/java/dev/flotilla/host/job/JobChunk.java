@@ -225,7 +225,7 @@ final class JobChunk {
       return doneIfMarked(target);
     }
     return switch (failure.code()) {
-      case BAD_REQUEST, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->
+      case BAD_REQUEST, SQLITE_INTERRUPT, BLOCKED, FORBIDDEN, QUOTA_EXCEEDED, TOO_LARGE, INTERNAL ->
           JobPipeline.failed(target, failure);
       default -> target;
     };

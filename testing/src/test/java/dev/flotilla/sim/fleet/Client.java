@@ -34,7 +34,7 @@ final class Client {
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
   private static final Duration SWEEP = Duration.ofMillis(100);
   private static final Set<Code> NEVER_DESERVED =
-      EnumSet.of(Code.INTERNAL, Code.BAD_REQUEST, Code.TOO_LARGE);
+      EnumSet.of(Code.INTERNAL, Code.BAD_REQUEST, Code.SQLITE_INTERRUPT, Code.TOO_LARGE);
 
   private final Fleet fleet;
   private final World world;
