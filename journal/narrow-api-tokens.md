@@ -28,9 +28,9 @@ Every API token had full power, so generated code that could branch one app coul
 - `token: true` in a create mints a token, so it needs `db:mint-token`. So does a job, which runs SQL.
 - A repeated `Idempotency-Key` gives the first answer, with a new token for that database. A narrow token's keys are therefore kept apart, by its reach.
 - The operator gives out the token named `default`. A narrow token may not take that name.
-- Usage knows a group by its name. A token for a later group of that name would have listed the earlier one's deleted databases, so a group now records the sequence number of its create.
+- Usage knows a group by its name. A token for a later group of that name would have listed the earlier one's deleted databases. A first fix compared sequence numbers, and [leaked](bugs/group-token-sees-earlier-group.md). Usage now keeps the group's id.
 
 ## What remains
 
-- A folded database has no name, so a sum by prefix cannot include it. The answer says so, in `complete`. A group's folded counts are by its name, an earlier group's too. So is the usage of a group that was made before level 6 and has been rotated, since nothing says when it began. A tester found that for every group from before level 6.
+- A folded database has no name, so a sum by prefix cannot include it. The answer says so, in `complete`.
 - An organization has 100 API tokens, since they are all in its one catalog record. Expired ones make room. More live tokens would need a record for each.

@@ -243,7 +243,10 @@ describe("a narrow API token", () => {
       assertError(await early.call("/databases"), 401, /revoked/);
     }, 10_000);
     const late = await narrow(owner, terms);
-    const usage = ok(await late.call<{ databases: { name: string }[] }>("/usage/databases"));
+    const usage = ok(
+      await late.call<{ databases: { name: string }[]; complete: boolean }>("/usage/databases"),
+    );
+    assert.equal(usage.complete, true);
     assert.deepEqual(
       usage.databases.map((it) => it.name),
       ["app"],

@@ -2608,7 +2608,7 @@ components:
           ]
     Complete:
       type: boolean
-      description: Given with a prefix. It is false if the period has usage of folded databases, which have no names and are left out.
+      description: Given with a prefix, and to a group's API token. It is false if the sum leaves out usage that may belong in it. A prefix leaves out folded databases, and a group's token those that were deleted before level 6.
     Organization:
       type: object
       description: A narrow API token that cannot read the whole organization gets only id, slug and name.

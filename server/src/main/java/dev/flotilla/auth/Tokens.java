@@ -218,7 +218,6 @@ public final class Tokens {
             .withClaim("scopes", powers.scopeNames())
             .withClaim("name", reach.getGroup())
             .withClaim("id", reach.getGroupId())
-            .withClaim("seq", reach.getGroupBorn())
             .withClaim("prefix", reach.getPrefix());
   }
 
@@ -227,7 +226,6 @@ public final class Tokens {
         Reach.newBuilder()
             .setGroup(jwt.getClaim("name").asString())
             .setGroupId(jwt.getClaim("id").asString())
-            .setGroupBorn(jwt.getClaim("seq").asLong())
             .setPrefix(jwt.getClaim("prefix").asString())
             .build();
     List<String> scopes = jwt.getClaim("scopes").asList(String.class);

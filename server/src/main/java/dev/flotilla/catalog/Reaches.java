@@ -14,13 +14,8 @@ public final class Reaches {
 
   private Reaches() {}
 
-  /** Of a group as a routing replica lists it. Until a rotation, its last entry is its create. */
   public static Reach of(Group group) {
-    return Reach.newBuilder()
-        .setGroup(group.getName())
-        .setGroupId(group.getId())
-        .setGroupBorn(group.getTokenGeneration() == 0 ? group.getSequence() : group.getBorn())
-        .build();
+    return Reach.newBuilder().setGroup(group.getName()).setGroupId(group.getId()).build();
   }
 
   public static boolean isWhole(Reach reach) {

@@ -24,6 +24,7 @@ public final class UsageRanking {
   private final PriorityQueue<DatabaseUsage> first;
 
   private Usage sum = Usages.NONE;
+  private boolean incomplete;
 
   public UsageRanking(BreakdownQuery query) {
     this.query = query;
@@ -44,6 +45,7 @@ public final class UsageRanking {
     UsageRanking all = new UsageRanking(query);
     for (Breakdown part : ofShards) {
       all.sum = Usages.sum(all.sum, part.getSum());
+      all.incomplete |= part.getIncomplete();
       part.getFirstList().forEach(all::rank);
     }
     joinMoved(ofShards).forEach(it -> all.add(deleted.contains(it.getId()) ? asDeleted(it) : it));
@@ -92,9 +94,19 @@ public final class UsageRanking {
     return moved.values();
   }
 
+  /** Takes all of a database, since only its later stays may have its group's id. */
   public void add(DatabaseUsage database) {
-    addToSum(database.getUsage());
-    rank(database);
+    if (query.getGroupId().isEmpty() || query.getGroupId().equals(database.getGroupId())) {
+      addToSum(database.getUsage());
+      rank(database);
+    } else if (database.getGroupId().isEmpty()) {
+      leaveOut(database.getUsage());
+    }
+  }
+
+  /** For usage of which it is not known whether it matches the query. */
+  public void leaveOut(Usage usage) {
+    incomplete |= !usage.equals(Usages.NONE);
   }
 
   public void addToSum(Usage usage) {
@@ -102,7 +114,10 @@ public final class UsageRanking {
   }
 
   public Breakdown.Builder result() {
-    return Breakdown.newBuilder().setSum(sum).addAllFirst(first.stream().sorted(order).toList());
+    return Breakdown.newBuilder()
+        .setSum(sum)
+        .setIncomplete(incomplete)
+        .addAllFirst(first.stream().sorted(order).toList());
   }
 
   private void rank(DatabaseUsage database) {
@@ -125,6 +140,7 @@ public final class UsageRanking {
     }
     DatabaseUsage atPeriodsEnd = later.getCameLater() ? earlier : later;
     return atPeriodsEnd.toBuilder()
+        .setGroupId(earlier.getGroupId().isEmpty() ? later.getGroupId() : earlier.getGroupId())
         .setDeleted(earlier.getDeleted() || later.getDeleted())
         .setUsage(Usages.withSizes(counts, atPeriodsEnd.getUsage()))
         .setInAllPeriods(inAllPeriods)

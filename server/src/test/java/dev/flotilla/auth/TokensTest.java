@@ -48,12 +48,7 @@ class TokensTest {
                 6,
                 new Powers(
                     Set.of(Scope.READ, Scope.DB_CREATE),
-                    Reach.newBuilder()
-                        .setGroup("eu")
-                        .setGroupId("id")
-                        .setGroupBorn(9)
-                        .setPrefix("a-")
-                        .build(),
+                    Reach.newBuilder().setGroup("eu").setGroupId("id").setPrefix("a-").build(),
                     Powers.NEVER)),
             new Claims.ForGroup(7, "acme", "default", "", 1, false, null, false),
             new Claims.ForGroup(7, "acme", "default", "", 1, false, null, true),

@@ -178,6 +178,10 @@ public final class HostRig {
     return create(Database.newBuilder().setGroup(group), SHARD);
   }
 
+  public Database createIn(String group, String groupId) {
+    return create(Database.newBuilder().setGroup(group).setGroupId(groupId), SHARD);
+  }
+
   public Database createFor(long account) {
     return create(Database.newBuilder().setAccount(account), SHARD);
   }

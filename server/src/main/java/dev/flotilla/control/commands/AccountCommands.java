@@ -263,7 +263,6 @@ public final class AccountCommands {
               .setName(name)
               .setLocation(wanted.getLocation())
               .setId(Ids.random(epoch.context.random()))
-              .setBorn(epoch.context.level().get() < Reaches.LEVEL ? 0 : sequencer.nextSequence())
               .build();
       save(request, Entry.newBuilder().setGroupCreated(group), group);
       pins.add(group);

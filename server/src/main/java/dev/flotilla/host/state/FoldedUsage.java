@@ -12,20 +12,26 @@ import dev.flotilla.usage.Usages;
 import dev.flotilla.wire.host.Fold;
 import dev.flotilla.wire.host.Stay;
 import dev.flotilla.wire.shard.Usage;
+import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
- * What the deleted databases whose {@link Stays} are gone have used, by group. The group with no
- * name is the sum of all the account's groups, so that a query reads the keys of one group only.
+ * What the deleted databases whose {@link Stays} are gone have used, by group. Each value is a
+ * Usage: how the counts and the sizes changed in that hour. Sums have keys of their own, so that a
+ * query reads few.
  *
  * <pre>
- * g account group/ hour   Usage: how the counts and the sizes changed in that hour
+ * g account / hour          all of the account's groups
+ * g account name/ hour      all that have had this name
+ * g account name./ hour     those of them whose id is known
+ * g account name.id/ hour   one group
  * </pre>
  *
  * Each group's last key has the counts of all hours, and stays when old hours are given up.
@@ -48,20 +54,25 @@ final class FoldedUsage {
   /** What changed between two marks belongs to the hour of the first. */
   void add(Fold.Item item) {
     Stay stay = item.getStay();
-    String group = stay.getDatabase().getGroup();
+    DatabaseUsage database = stay.getDatabase();
     long hour = stay.getFirstHour();
     Usage before = Usages.NONE;
     NavigableMap<Long, Usage> marks = new TreeMap<>(item.getMarksMap());
-    marks.put(Long.MAX_VALUE, stay.getDatabase().getUsage());
+    marks.put(Long.MAX_VALUE, database.getUsage());
     for (Map.Entry<Long, Usage> next : marks.tailMap(hour, false).entrySet()) {
-      add(item.getAccount(), group, hour, Usages.replace(next.getValue(), before, Usages.NONE));
+      Usage change = Usages.replace(next.getValue(), before, Usages.NONE);
+      add(item.getAccount(), database.getGroup(), database.getGroupId(), hour, change);
       hour = next.getKey();
       before = next.getValue();
     }
   }
 
-  void add(long account, String group, long hour, Usage change) {
-    for (String name : ImmutableSet.of(group, "")) {
+  void add(long account, String group, String groupId, long hour, Usage change) {
+    Set<String> names =
+        groupId.isEmpty()
+            ? ImmutableSet.of(group, "")
+            : ImmutableSet.of(group, "", group + ".", group + "." + groupId);
+    for (String name : names) {
       unstored.merge(new Row(account, name, hour), change, Usages::sum);
       unstored.merge(new Row(account, name, ALL_HOURS), change, Usages::sum);
     }
@@ -75,8 +86,23 @@ final class FoldedUsage {
     });
   }
 
-  /** The period's counts, and the sizes at its end. Empty if the group has had nothing folded. */
-  Optional<Usage> sum(PeriodQuery period, String group) {
+  /**
+   * The period's counts, and the sizes at its end. Empty if the group has had nothing folded. An
+   * empty name or id means any.
+   */
+  Optional<Usage> sum(PeriodQuery period, String group, String groupId) {
+    return sum(period, groupId.isEmpty() ? group : group + "." + groupId);
+  }
+
+  /** The part of a name's sum that may belong to any of the groups that have had it. */
+  Usage sumWithoutId(PeriodQuery period, String group) {
+    return Usages.replace(
+        sum(period, group).orElse(Usages.NONE),
+        sum(period, group + ".").orElse(Usages.NONE),
+        Usages.NONE);
+  }
+
+  private Optional<Usage> sum(PeriodQuery period, String group) {
     Row all = new Row(period.getAccount(), group, ALL_HOURS);
     LongFunction<View.Scan> hoursFrom =
         hour -> store.scan(STATE, key(new Row(period.getAccount(), group, hour)), key(all));

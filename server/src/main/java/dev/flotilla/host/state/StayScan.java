@@ -81,13 +81,23 @@ public final class StayScan {
         addLost();
       }
       if (query.getName().isEmpty()) {
-        folded = new FoldedUsage(snapshot, query.getShard()).sum(period, query.getGroup());
+        folded = addFolded();
       }
     }
-    folded.filter(_ -> query.getPrefix().isEmpty()).ifPresent(ranking::addToSum);
     Breakdown.Builder result = ranking.result().addAllMoved(moved);
     folded.ifPresent(result::setFolded);
     return result.build();
+  }
+
+  /** A folded database has no name, so no prefix can say whether it belongs in the sum. */
+  private Optional<Usage> addFolded() {
+    FoldedUsage all = new FoldedUsage(snapshot, query.getShard());
+    Optional<Usage> folded = all.sum(period, query.getGroup(), query.getGroupId());
+    folded.ifPresent(query.getPrefix().isEmpty() ? ranking::addToSum : ranking::leaveOut);
+    if (!query.getGroupId().isEmpty()) {
+      ranking.leaveOut(all.sumWithoutId(period, query.getGroup()));
+    }
+    return folded;
   }
 
   private void addLost() {
@@ -118,8 +128,7 @@ public final class StayScan {
     DatabaseUsage database = stay.getDatabase();
     boolean matches =
         (query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup()))
-            && database.getName().startsWith(query.getPrefix())
-            && stay.getSequence() >= query.getFromSequence();
+            && database.getName().startsWith(query.getPrefix());
     boolean cameLater = stay.getFirstHour() >= period.getToHour();
     // A later stay adds nothing to the period. But it knows what the earlier stays add up to, and
     // whether the database has been deleted.

@@ -52,6 +52,9 @@ public final class Stays {
   /** From this format on, a record has the counts with which its database began the month. */
   private static final int FORMAT_WITH_MONTHS = 4;
 
+  /** From this format on, ended stays and folded usage have the id of their group. */
+  private static final int FORMAT_WITH_GROUP_IDS = 6;
+
   static final char MARK = 'u';
   static final char ENDED = 'f';
   private static final char LOST = 'L';
@@ -106,6 +109,7 @@ public final class Stays {
       if (summary.getFormat() < FORMAT_WITH_INHERITED) {
         stay.getDatabaseBuilder().clearInherited();
       }
+      stay.getDatabaseBuilder().setGroupId(groupIdToStore(last.getDatabase()));
       if (summary.getFormat() >= FORMAT_WITH_FOLDS && last.getFirstHour() != 0) {
         stay.setEndedBy(index);
       }
@@ -115,6 +119,10 @@ public final class Stays {
       }
       batch.put(STATE, endedKey(last.getDatabase()), stay.build().toByteArray());
     }
+  }
+
+  private String groupIdToStore(Database database) {
+    return summary.getFormat() >= FORMAT_WITH_GROUP_IDS ? database.getGroupId() : "";
   }
 
   private int month() {
@@ -137,7 +145,12 @@ public final class Stays {
       Database database = reads.getDatabase();
 
       FoldedUsage folded = new FoldedUsage(store, shard);
-      folded.add(database.getAccount(), database.getGroup(), summary.getHour(), late);
+      folded.add(
+          database.getAccount(),
+          database.getGroup(),
+          groupIdToStore(database),
+          summary.getHour(),
+          late);
       folded.store(batch);
     }
   }
@@ -221,6 +234,7 @@ public final class Stays {
             .setId(database.getRoute().getId())
             .setName(database.getName())
             .setGroup(database.getGroup())
+            .setGroupId(database.getGroupId())
             .setCreatedAtMillis(database.getCreatedAtMillis())
             .setUsage(own)
             .setWhole(hasLeft && !record.hasInherited() && record.getFirstHour() == 0);

@@ -5,6 +5,7 @@ import static dev.flotilla.host.HostRig.OTHER_SHARD;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.catalog.Reaches;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
@@ -263,6 +264,44 @@ class BillingTest extends OneDatabase {
     assertThat(ask(query(0, NEVER).setName(database.getName())).getSum().getWrites()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aGroupsIdLeavesOutAnEarlierGroupOfItsName(boolean isFolded) {
+    raiseLevel();
+    rig.delete(written(rig.createIn("apps", "earlier"), 5));
+    rig.delete(new MoveRig(rig).move(written(rig.createIn("apps", "earlier"), 7), OTHER_SHARD));
+    rig.delete(written(rig.createIn("apps", "later"), 2));
+    written(rig.createIn("apps", "later"), 1);
+    churn(isFolded ? 2 * KEPT : 0);
+
+    Breakdown own = ask(query(0, NEVER).setGroup("apps").setGroupId("later"));
+    assertThat(own.getSum().getWrites()).isEqualTo(3);
+    assertThat(own.getFolded().getWrites()).isEqualTo(isFolded ? 2 : 0);
+    assertThat(own.getFirstList()).hasSize(isFolded ? 1 : 2);
+    assertThat(own.getIncomplete()).isFalse();
+    assertThat(ask(query(0, NEVER).setGroup("apps")).getSum().getWrites()).isEqualTo(15);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void andSaysThatItLeavesOutWhatWasDeletedBeforeIdsWereKept(boolean isFolded) {
+    assertThat(world.context("a").level().get()).isLessThan(Reaches.LEVEL);
+    rig.delete(written(rig.createIn("apps", "earlier"), 5));
+    Database moved = new MoveRig(rig).move(written(rig.createIn("apps", "later"), 2), OTHER_SHARD);
+    passHours(1);
+    raiseLevel();
+    rig.run(moved, INSERT);
+    churn(isFolded ? 2 * KEPT : 0);
+
+    Breakdown ever = ask(query(0, NEVER).setGroup("apps").setGroupId("later"));
+    assertThat(ever.getSum()).isEqualTo(rig.describe(moved).getUsage());
+    assertThat(ever.getFirstList()).map(DatabaseUsage::getName).containsExactly(moved.getName());
+    assertThat(ever.getIncomplete()).isTrue();
+    Breakdown since = ask(query(hour(), NEVER).setGroup("apps").setGroupId("later"));
+    assertThat(since.getSum().getWrites()).isOne();
+    assertThat(since.getIncomplete()).isFalse();
+  }
+
   @Test
   void lifecyclesLeaveABoundedNumberOfKeysAndTheLatestDeletesOfEachAccount() {
     rig.delete(rig.createFor(2));
@@ -302,6 +341,12 @@ class BillingTest extends OneDatabase {
       assertThat(Stream.of('u', 'g', 'f', 't').map(tag -> rig.keys(host, SHARD, tag)))
           .containsExactly(0, 0, 1, 1);
     }
+  }
+
+  private Database written(Database empty, int writes) {
+    rig.run(empty, "CREATE TABLE t(v)");
+    IntStream.range(1, writes).forEach(_ -> rig.run(empty, INSERT));
+    return empty;
   }
 
   private void churn(int databases) {

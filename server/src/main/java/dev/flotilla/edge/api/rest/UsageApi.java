@@ -165,21 +165,17 @@ public final class UsageApi {
     return management.bills().breakdown(query.build());
   }
 
-  /** Usage knows a group by its name, so an earlier one's databases are told apart by their age. */
   private static BreakdownQuery.Builder query(Claims.Api account, Reach reach, Period period) {
     return BreakdownQuery.newBuilder()
         .setPeriod(period.query(account))
         .setGroup(reach.getGroup())
-        .setFromSequence(reach.getGroupBorn())
+        .setGroupId(reach.getGroupId())
         .setPrefix(reach.getPrefix());
   }
 
-  /** A folded database has no name, so no prefix can say whether it belongs in the sum. */
   private static ObjectNode sum(Breakdown found, Reach reach, Period period) {
     ObjectNode view = period.view(found.getSum());
-    return reach.getPrefix().isEmpty()
-        ? view
-        : view.put("complete", found.getFolded().equals(Usages.NONE));
+    return Reaches.isWhole(reach) ? view : view.put("complete", !found.getIncomplete());
   }
 
   private static Order order(ApiCall call) {
