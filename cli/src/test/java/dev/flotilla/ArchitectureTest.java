@@ -188,7 +188,7 @@ class ArchitectureTest {
             .collect(groupingBy(JavaClass::getPackageName, counting()));
 
     assertThat(Maps.filterValues(sizes, size -> size > 30).keySet())
-        .isSubsetOf("dev.flotilla.cli", "dev.flotilla.sqlite");
+        .isSubsetOf("dev.flotilla.sqlite");
   }
 
   @Test

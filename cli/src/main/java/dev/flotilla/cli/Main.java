@@ -4,6 +4,30 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.bench.BenchCommand;
 import dev.flotilla.check.CheckCommand;
+import dev.flotilla.cli.accounts.AuditCommand;
+import dev.flotilla.cli.accounts.DbCommand;
+import dev.flotilla.cli.accounts.GroupCommand;
+import dev.flotilla.cli.accounts.OrgCommand;
+import dev.flotilla.cli.accounts.TokenCommand;
+import dev.flotilla.cli.accounts.UsageCommand;
+import dev.flotilla.cli.apps.AppCommand;
+import dev.flotilla.cli.apps.McpCommand;
+import dev.flotilla.cli.data.ShellCommand;
+import dev.flotilla.cli.fleet.FleetCommand;
+import dev.flotilla.cli.fleet.RegionCommand;
+import dev.flotilla.cli.fleet.ReleaseCommand;
+import dev.flotilla.cli.fleet.ShardCommand;
+import dev.flotilla.cli.fleet.StatusCommand;
+import dev.flotilla.cli.fleet.TopCommand;
+import dev.flotilla.cli.jobs.JobCommand;
+import dev.flotilla.cli.jobs.MigrateCommand;
+import dev.flotilla.cli.jobs.QueryCommand;
+import dev.flotilla.cli.local.DownCommand;
+import dev.flotilla.cli.local.NodeCommand;
+import dev.flotilla.cli.local.UpCommand;
+import dev.flotilla.cli.local.WarmCommand;
+import dev.flotilla.cli.restore.BackupCommand;
+import dev.flotilla.cli.terminal.Wording;
 import dev.flotilla.client.Reply;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.runtime.Failure;
@@ -14,7 +38,6 @@ import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.Arrays;
 import java.util.Locale;
-import java.util.ServiceLoader;
 import java.util.concurrent.CompletionException;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -62,16 +85,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
       ReleaseCommand.class,
       BenchCommand.class,
       CheckCommand.class,
+      AppCommand.class,
+      McpCommand.class,
     })
 public final class Main {
-  public static final String EXAMPLES = "%nExamples:%n";
-  static final String OUTCOME_UNKNOWN = "\nThe outcome is unknown: it may have been applied.";
-
-  /** A subpackage's commands. They use this package, which therefore cannot name them. */
-  public interface MoreCommands {
-    void addTo(CommandLine root);
-  }
-
   /** The version in the jar's manifest. */
   static final class Version implements CommandLine.IVersionProvider {
     @Override
@@ -107,9 +124,8 @@ public final class Main {
     System.exit(node.execute(arguments));
   }
 
-  static CommandLine commandLine() {
+  public static CommandLine commandLine() {
     CommandLine root = new CommandLine(new Main());
-    ServiceLoader.load(MoreCommands.class).forEach(more -> more.addTo(root));
     configure(root);
     // SQL may start with a comment. The command refuses the options that this lets through.
     requireNonNull(root.getSubcommands().get("shell")).setUnmatchedOptionsArePositionalParams(true);
@@ -144,7 +160,7 @@ public final class Main {
       case NoSuchFileException e -> report(command, e.getFile() + " does not exist");
       case AccessDeniedException e -> report(command, "no permission to use " + e.getFile());
       case FileAlreadyExistsException e -> report(command, e.getFile() + " is not a folder");
-      case Reply.FailedException e -> report(command, explain(e.reply()));
+      case Reply.FailedException e -> report(command, Wording.explain(e.reply()));
       case IOException _,
           Failure _,
           DamagedPageException _,
@@ -155,15 +171,6 @@ public final class Main {
       default -> error.printStackTrace(command.getErr());
     }
     return CommandLine.ExitCode.SOFTWARE;
-  }
-
-  /** A failed call's message, and what it means for trying again. */
-  public static String explain(Reply<?> reply) {
-    if (reply.unknown()) {
-      return reply.message() + OUTCOME_UNKNOWN;
-    }
-    boolean busy = reply.status() == 429 || reply.status() == 503;
-    return reply.message() + (busy ? "\nNothing was applied, so it is safe to try again." : "");
   }
 
   private static void report(CommandLine command, String message) {

@@ -4,8 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.flotilla.cli.ManagementClient;
-import dev.flotilla.cli.Target;
+import dev.flotilla.cli.remote.ManagementClient;
+import dev.flotilla.cli.remote.Target;
 import dev.flotilla.client.Reply;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;

@@ -5,10 +5,10 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import dev.flotilla.cli.Main;
-import dev.flotilla.cli.ManagementClient;
-import dev.flotilla.cli.Table;
-import dev.flotilla.cli.Target;
+import dev.flotilla.cli.remote.ManagementClient;
+import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.terminal.Table;
+import dev.flotilla.cli.terminal.Wording;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,12 +23,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "app",
     description = "Let an app's end users call stored operations, with no server.",
-    footerHeading = Main.EXAMPLES,
+    footerHeading = Wording.EXAMPLES,
     footer = {
       "  flotilla app key todos --issuer https://id.example --audience todos --jwks keys.json",
       "  flotilla app call todos add '{\"title\": \"milk\"}' --as $(flotilla app user todos ann)"
     })
-final class AppCommand {
+public final class AppCommand {
   private static final String DATABASE = "The database.";
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);

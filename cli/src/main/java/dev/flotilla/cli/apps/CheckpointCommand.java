@@ -1,12 +1,12 @@
 package dev.flotilla.cli.apps;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.flotilla.cli.Main;
-import dev.flotilla.cli.ManagementClient;
-import dev.flotilla.cli.Prompt;
-import dev.flotilla.cli.Sizes;
-import dev.flotilla.cli.Table;
-import dev.flotilla.cli.Target;
+import dev.flotilla.cli.remote.ManagementClient;
+import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.terminal.Prompt;
+import dev.flotilla.cli.terminal.Sizes;
+import dev.flotilla.cli.terminal.Table;
+import dev.flotilla.cli.terminal.Wording;
 import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -15,12 +15,12 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "checkpoint",
     description = "Name a database's present content, to restore or branch it later.",
-    footerHeading = Main.EXAMPLES,
+    footerHeading = Wording.EXAMPLES,
     footer = {
       "  flotilla db checkpoint create shop before-migration",
       "  flotilla db restore shop --checkpoint before-migration"
     })
-final class CheckpointCommand {
+public final class CheckpointCommand {
   private static final String DATABASE = "The database.";
 
   @Command(name = "create", description = "Make a checkpoint. It copies nothing.")

@@ -5,8 +5,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import dev.flotilla.cli.Main;
-import dev.flotilla.cli.Target;
+import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.terminal.Wording;
 import dev.flotilla.client.Reply;
 import dev.flotilla.runtime.Release;
 import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
@@ -29,9 +29,9 @@ import picocli.CommandLine.Mixin;
     name = "mcp",
     description =
         "Serve a coding agent over the Model Context Protocol, on standard input and output.",
-    footerHeading = Main.EXAMPLES,
+    footerHeading = Wording.EXAMPLES,
     footer = "  FLOTILLA_TOKEN=$(flotilla token api create agent --prefix shop-) flotilla mcp")
-final class McpCommand implements Callable<Integer> {
+public final class McpCommand implements Callable<Integer> {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private static final String INSTRUCTIONS =
@@ -82,7 +82,7 @@ final class McpCommand implements Callable<Integer> {
       JsonNode answer = tools.run(name, JSON.valueToTree(arguments == null ? Map.of() : arguments));
       return result(answer.toString(), /* isError= */ false);
     } catch (Reply.FailedException e) {
-      return result(Main.explain(e.reply()), /* isError= */ true);
+      return result(Wording.explain(e.reply()), /* isError= */ true);
     } catch (IOException | InterruptedException | IllegalArgumentException e) {
       return result(String.valueOf(e.getMessage()), /* isError= */ true);
     }

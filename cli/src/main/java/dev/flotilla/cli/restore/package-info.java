@@ -1,0 +1,2 @@
+/** Reading backups, and restoring from them. */
+package dev.flotilla.cli.restore;

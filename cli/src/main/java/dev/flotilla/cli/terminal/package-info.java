@@ -1,0 +1,2 @@
+/** What commands print and ask: tables, sizes, progress and prompts. */
+package dev.flotilla.cli.terminal;
