@@ -21,7 +21,7 @@ Six bugs had been patched one by one, and five were open:
 | Let the edge coordinate | On paper: two edges can act at once, and neither can make an era durable. |
 | Let the sequencer decide, and publish the era first | Chosen. It needs a sequencer, but an overridden data shard already served nothing without one. |
 
-[The manual](../docs/internals/replication.md#overrides-and-eras) has the steps. They follow CockroachDB's recovery from a lost quorum.
+[The manual](../docs/internals/recovery.md#overrides-and-eras) has the steps. They follow CockroachDB's recovery from a lost quorum.
 
 ## Where we left the first sketch
 

@@ -43,3 +43,12 @@ The placement notes since which era every override has been like that, because a
 **It has a price.** The objection to the failed try still holds in one narrow case, which was safe in 0.5.0: the database is then made again empty, and not marked.
 That takes an absent member, an old disk that has lost both marks, a third member that lacks the create, and a sequencer that has seen neither the create nor anything else that those two lack.
 The writes are lost either way, with the operator's consent, as are the same moment's writes to the shard's other databases. The second mark and the sighting of each create, both new since the try, are what make the case so narrow.
+
+**A second look at closing that case,** on paper. A young database could refuse writes until all three members have its create, or until the shard has logged that the sequencer saw it.
+
+| When the create is confirmed | What it costs |
+|---|---|
+| After one of the two holds | Every create waits for the far follower, whose sync is put off for up to 4 ms. While a member is down, every create takes a second commit. |
+| As today | If a member and the centre fail just afterward, a confirmed database takes no writes. That is two ordinary faults, where the case takes four. |
+
+Neither saves a write. They only turn one empty database into one that answers 503, while the shard's other databases lose the same moment's writes with no such sign. So it was not built.
