@@ -13,6 +13,7 @@ There are 626 files. Some share a cause.
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A group's API token saw the usage of an earlier group of its name](group-token-sees-earlier-group.md) | A narrow token sees nothing else | fixed | `BillingTest.aGroupsIdLeavesOutAnEarlierGroupOfItsName` and the test after it | Such a token does not see its own group's databases that were deleted before level 6. |
+| [A rotated group token worked again though the routing replicas knew that their disks were old](rotated-token-on-old-routing-disks.md) | S8 | fixed, but for a limit | `StaleRoutingTest.replicasWhoseMarksShowOldDisksLetNoGroupTokenInUntilTheCentreIsBack` and the three after it | An edge that reaches only such replicas gives 503 to every group token. |
 | [A driver closed the PRAGMA's stream in a later request, and a DELETE cascaded](late-http-close-loses-children.md) | P1 | partly fixed. Go's client is refused, and `@libsql/kysely-libsql` 0.3.0 over HTTP still loses children. | `ForeignKeysOffTest.aPragmaIsRefusedIfItsDriverMayCloseTheStreamUnseen`, which failed before, and "Go's" in `e2e/src/orms/foreign-keys.ts`. For what is left, `ForeignKeysOffTest.aDeleteKeepsTheChildrenAfterAnUnknownDriverHasClosedThePragmasStream`, expected to fail. | a Go program whose `db.Conn()` begins with the `PRAGMA` worked, and must now ping first or use the token. |
 | [`backup export` and `db export` exited with 0 and lacked confirmed rows](export-lacks-confirmed-rows.md) | None | fixed | `RestoreTest.uploadsThatBeganEarlierAndLandLateDoNotPassForThePresent` and the two after it, `ConfirmedEndsTest`, `ExportCommandTest`, `ConversionTest.noPartOfAnOwnDumpPassesForTheWhole` | A dump's bytes pass through one more loop in the command. An export of an idle database no longer waits for two uploads. |
 | [Open transactions took a disk's whole reserve, and stopped one host after another](open-transactions-fill-disk.md) | O20, F20, S15 | fixed | `DiskRoomTest.noOpenTransactionSpillsIntoTheLastOfTheDisk` | In the last quarter of the reserve, a delete that outgrows memory fails if all spills together would hold more than they leave free. |

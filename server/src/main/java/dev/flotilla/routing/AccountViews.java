@@ -135,6 +135,7 @@ final class AccountViews {
   private AccountView.Builder dated() {
     return AccountView.newBuilder()
         .setAgeMillis(freshness.age().toMillis())
+        .setHasGoneBack(freshness.hasGoneBack())
         .setPublished(log.published().getSequence());
   }
 }

@@ -52,6 +52,7 @@ final class CatchUpRounds {
   private final SharedRun<CompletableFuture<Round>> runs;
 
   private final Counter started;
+  private boolean hasHeardOut;
 
   CatchUpRounds(NodeContext context, CatalogLog log, Voter voter, FeedReader reader) {
     this.context = context;
@@ -90,7 +91,16 @@ final class CatchUpRounds {
     return nextRound()
         .thenCompose(round ->
             readUntil(() -> knowsPublished(round.poll()), round.poll())
-                .thenApply(_ -> isEnough.test(round) && knowsPublished(round.poll())));
+                .thenApply(_ -> {
+                  boolean knows = knowsPublished(round.poll());
+                  hasHeardOut |= knows && round.heardOut();
+                  return knows && isEnough.test(round);
+                }));
+  }
+
+  /** Whether some round since the start has left it as well off as a power cut would have. */
+  boolean hasHeardOut() {
+    return hasHeardOut;
   }
 
   /** The refusal for an answer that needed a complete round. */

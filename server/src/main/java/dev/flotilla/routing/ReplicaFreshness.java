@@ -76,6 +76,12 @@ final class ReplicaFreshness {
     return Duration.ofNanos(clock.nanos() - currentAtNanos);
   }
 
+  /** Whether the replica has started on an old or empty disk, and has not caught up since. */
+  boolean hasGoneBack() {
+    redeem();
+    return voter.hasGoneBack() && !firstCurrent.isDone() && !rounds.hasHeardOut();
+  }
+
   /** Completes once the replica shows every change that was acknowledged before it started. */
   CompletableFuture<Void> firstCurrent() {
     return firstCurrent;

@@ -79,6 +79,15 @@ final class Voter {
     return counts() && !knownOld.isProven();
   }
 
+  /** Whether its disk is empty or has been shown to be old, which no power cut explains. */
+  boolean hasGoneBack() {
+    return isBlank() || knownOld.isProven();
+  }
+
+  private boolean isBlank() {
+    return promise.getIncarnation() == 0;
+  }
+
   /** The log has every published entry, so an old disk has been made good. */
   void onCurrent() {
     if (!knownOld.isEmpty()) {
@@ -94,11 +103,17 @@ final class Voter {
 
   /**
    * The replica promised nothing above {@code epoch}, and is to count again from the best log of
-   * its peers. Unless a read quorum of them is sure of that log, their disks may all be old.
+   * its peers. Unless a read quorum of them is sure of that log, their disks may all be old. A
+   * blank replica has only what it has copied, and is as old as that.
    */
   void recover(long epoch, QuorumPoll peers) {
     if (!log.map().fleet().quorums().canRead(peers::isSure)) {
-      context.store().write(KnownOld.doubtingCatalog(context.store().incarnation()));
+      long incarnation = context.store().incarnation();
+      boolean isOld = isBlank() && peers.hasOnlyOldDisks();
+      context
+          .store()
+          .write(
+              isOld ? KnownOld.provingCatalog(incarnation) : KnownOld.doubtingCatalog(incarnation));
       knownOld = KnownOld.ofCatalog(context.store());
     }
     log.raiseFloor(peers.best());

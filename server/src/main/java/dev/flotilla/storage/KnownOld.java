@@ -31,7 +31,7 @@ public final class KnownOld {
   private KnownOld() {}
 
   public static void note(Tables tables, long incarnation) {
-    tables.write(notingCatalog(key(CATALOG_PREFIX, incarnation), EVERY_SHARD));
+    tables.write(provingCatalog(incarnation));
     note(tables, incarnation, Set.of(EVERY_SHARD));
   }
 
@@ -40,6 +40,11 @@ public final class KnownOld {
     shards.forEach(value::putInt);
     tables.write(new Batch().put(Space.STORE, key(PREFIX, incarnation), value.array()));
     tables.flush();
+  }
+
+  /** A batch that notes that the routing replica's catalog is old. */
+  public static Batch provingCatalog(long incarnation) {
+    return notingCatalog(key(CATALOG_PREFIX, incarnation), EVERY_SHARD);
   }
 
   /** A batch that notes that the routing replica's catalog may be old. */

@@ -173,7 +173,10 @@ class AccountViewsTest {
         .isEqualTo(fresh);
   }
 
-  /** The replicas hold just what they would after a power cut, when queries must go on. */
+  /**
+   * With their marks lost, the replicas hold just what they would after a power cut, when queries
+   * must go on.
+   */
   @Test
   @ExpectedToFail("the generation that edges are given")
   void aRotationOutlivesOldDisksEverywhereWithoutTheCentre() {

@@ -16,6 +16,9 @@ import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.Disk;
+import dev.flotilla.sim.Image;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.catalog.Group;
@@ -29,12 +32,17 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A routing replica that is out of date, and still answers the edge of its site. */
 class StaleRoutingTest {
   private static final String NEAR = "site-1-a";
   private static final List<String> FAR = List.of("site-2-a", "site-3-a");
+  private static final BiConsumer<Disk, Image> WIPE = (disk, _) -> disk.wipe();
+  private static final BiConsumer<Disk, Image> KEEP = (_, _) -> {};
 
   private final CatalogRig rig = CatalogRig.started();
   private final World world = rig.world;
@@ -194,6 +202,61 @@ class StaleRoutingTest {
     fleet.runSeconds(5);
 
     assertThat(fleet.world.await(known.group(id, "default")).getTokenGeneration()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void replicasWhoseMarksShowOldDisksLetNoGroupTokenInUntilTheCentreIsBack(boolean wasUsed) {
+    if (wasUsed) {
+      assertThat(generation("default")).isZero();
+    }
+    loseRotation(List.of(Disk::restoreUnderMark, Disk::restoreUnderMark, Disk::restoreUnderMark));
+
+    assertThat(world.awaitFailure(cache.group(account, "default")).code())
+        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(cache.freshGroup(account, "default")).isNull();
+    rig.controls.stream().map(world::machine).forEach(Machine::restart);
+    rig.awaitHealth();
+    assertThat(generation("default")).isOne();
+  }
+
+  @Test
+  void norDoEmptyReplicasThatHaveCopiedOneOfThem() {
+    loseRotation(List.of(WIPE, Disk::restoreUnderMark, WIPE));
+
+    assertThat(world.awaitFailure(cache.group(account, "default")).code())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void oneReplicaThatHasKeptItsDiskLetsThemIn() {
+    loseRotation(List.of(Disk::restoreUnderMark, WIPE, KEEP));
+
+    assertThat(generation("default")).isOne();
+  }
+
+  @Test
+  void soDoesAnOldOneThatHasCaughtUpWithAQuorumAfterAPowerCut() {
+    loseRotation(List.of(Disk::restoreUnderMark, KEEP, KEEP));
+    FAR.forEach(replica -> world.network().cut(CatalogRig.CLIENT, replica));
+
+    assertThat(generation("default")).isOne();
+  }
+
+  /** After a rotation, the centre goes down, and each replica reboots with that change of disk. */
+  private void loseRotation(List<BiConsumer<Disk, Image>> changes) {
+    rig.runSeconds(1);
+    List<Machine> replicas = rig.replicas.stream().map(world::machine).toList();
+    List<Image> copies = replicas.stream().map(it -> it.disk().copy()).toList();
+    rotate("default");
+    rig.runSeconds(1);
+    rig.controls.stream().map(world::machine).forEach(Machine::powerLoss);
+    replicas.forEach(Machine::powerLoss);
+    for (int i = 0; i < replicas.size(); i++) {
+      changes.get(i).accept(replicas.get(i).disk(), copies.get(i));
+    }
+    replicas.forEach(Machine::restart);
+    rig.runSeconds(10);
   }
 
   private void cutOffNear() {

@@ -86,6 +86,12 @@ public record QuorumPoll(Map<String, FeedStatus> statuses) {
     return counts(replica) && (!status.getKnownOld() || status.getUnproven());
   }
 
+  /** Whether some replica's disk has been shown to be old, and none may be whole. */
+  public boolean hasOnlyOldDisks() {
+    return statuses.values().stream().anyMatch(it -> it.getKnownOld() && !it.getUnproven())
+        && statuses.keySet().stream().noneMatch(this::mayBeWhole);
+  }
+
   /** The end of the best log that can be read. */
   public Position best() {
     return statuses.values().stream()

@@ -17,6 +17,8 @@ import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.routing.AccountQuery;
 import dev.flotilla.wire.routing.AccountView;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -66,9 +68,10 @@ public final class AccountCache {
   }
 
   /**
-   * Fails only if no replica has ever answered this edge about the group's account, because a
-   * rotation could then be of any age. A replica that is older than the account has missed no
-   * rotation from before it fell behind. A group that is not known has the default of every field.
+   * Fails only if no replica has ever answered this edge about the group's account, or if those
+   * that answer have all gone back to old disks. A rotation could then be of any age. A replica
+   * that is older than the account has missed no rotation from before it fell behind. A group that
+   * is not known has the default of every field.
    */
   public CompletableFuture<Group> group(long account, String name) {
     KnownAccount known = of(account);
@@ -118,8 +121,10 @@ public final class AccountCache {
     if (run != null) {
       query.setChangesAfter(run.through());
     }
+    List<AccountView> views = new ArrayList<>();
     Predicate<AccountView> learnIsCurrent =
         view -> {
+          views.add(view);
           known.learn(view, askedNanos);
           if (isCurrent(view)) {
             Renewals renewed = renewOthers(run, view, askedNanos);
@@ -138,6 +143,8 @@ public final class AccountCache {
                     .ask(query.build())
                     .thenApply(view -> view.filter(learnIsCurrent).isPresent()))
         .thenCompose(isCurrent -> {
+          known.isInDoubt |=
+              !views.isEmpty() && views.stream().allMatch(AccountView::getHasGoneBack);
           long nowNanos = loop.nanoTime();
           if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
             return refresh(account, known);

@@ -42,6 +42,11 @@ final class KnownAccount {
   /** A replica has listed the groups, so one that is missing here does not exist. */
   volatile boolean hasAllGroups;
 
+  /**
+   * Only replicas that have gone back answered last, so a rotation may have been lost with them.
+   */
+  volatile boolean isInDoubt;
+
   KnownAccount(long askedAtNanos) {
     this.askedAtNanos = askedAtNanos;
     this.trustedUntilNanos = askedAtNanos;
@@ -72,7 +77,7 @@ final class KnownAccount {
   }
 
   boolean knowsGroup(String name) {
-    return hasAllGroups || groups.containsKey(name);
+    return !isInDoubt && (hasAllGroups || groups.containsKey(name));
   }
 
   Group group(String name) {
@@ -120,6 +125,9 @@ final class KnownAccount {
 
   /** Takes the answer to a question that was asked at {@code askedNanos}. */
   void learn(AccountView view, long askedNanos) {
+    if (view.getHasGoneBack()) {
+      return;
+    }
     if (!view.getPredatesAccount()) {
       Set<String> listed = view.getGroupsList().stream().map(Group::getName).collect(toSet());
       groups
@@ -131,6 +139,7 @@ final class KnownAccount {
       confirm(Renewals.confirmedBy(view, askedNanos));
     }
     hasAllGroups = true;
+    isInDoubt = false;
   }
 
   private static Failure unheard() {
