@@ -48,7 +48,7 @@ final class ActiveSequencer {
       BirthClock births,
       int operationsPerSecond,
       Policy policy,
-      IntFunction<Stamp> sightings) {
+      IntFunction<Stamp> observedCommits) {
     HostReports hostReports = new HostReports(epoch, policy);
     Pins pins = new Pins(epoch);
     ShardChooser chooser =
@@ -75,7 +75,7 @@ final class ActiveSequencer {
             pins,
             chooser,
             moves::move,
-            sightings,
+            observedCommits,
             moves::endAllTo,
             handover);
 

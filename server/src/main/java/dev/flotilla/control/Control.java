@@ -295,7 +295,7 @@ public final class Control {
       names.onInOffice();
       active =
           new ActiveSequencer(
-              epoch, sequencer, births, operationsPerSecond, policy, witness::sighting);
+              epoch, sequencer, births, operationsPerSecond, policy, witness::observedCommit);
       active.start(storeHorizon, deleteListener);
       hold.complete(null);
     });

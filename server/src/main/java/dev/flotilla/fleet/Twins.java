@@ -23,11 +23,11 @@ public final class Twins {
 
   private record Callers(Caller last, long processBefore) {}
 
-  private record Sighting(String addresses, long nanos) {}
+  private record ObservedCommit(String addresses, long nanos) {}
 
   private final LongSupplier nanoTime;
   private final Map<String, Callers> callers = new HashMap<>();
-  private final Map<String, Sighting> sightings = new TreeMap<>();
+  private final Map<String, ObservedCommit> observedCommits = new TreeMap<>();
 
   public Twins(LongSupplier nanoTime) {
     this.nanoTime = nanoTime;
@@ -42,14 +42,14 @@ public final class Twins {
     // Every process of release 0.5.0 has the number 0.
     if (known.processBefore == caller.process && caller.process != 0) {
       String addresses = Stream.of(address, known.last.address).sorted().collect(joining(" and "));
-      sightings.put(hello.getFrom(), new Sighting(addresses, nanoTime.getAsLong()));
+      observedCommits.put(hello.getFrom(), new ObservedCommit(addresses, nanoTime.getAsLong()));
     }
     callers.put(hello.getFrom(), new Callers(caller, known.last.process));
   }
 
   public void describe(NodeStatus.Builder status) {
-    sightings.values().removeIf(it -> nanoTime.getAsLong() - it.nanos > MEMORY.toNanos());
-    sightings.forEach((node, it) ->
+    observedCommits.values().removeIf(it -> nanoTime.getAsLong() - it.nanos > MEMORY.toNanos());
+    observedCommits.forEach((node, it) ->
         status.addStuck(
             "node %s runs twice, at %s; stop the earlier one".formatted(node, it.addresses)));
   }

@@ -7,7 +7,7 @@ import dev.flotilla.wire.move.ShardLoad;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.placer.HostSummary;
 import dev.flotilla.wire.placer.SiteSummary;
-import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.ObservedCommit;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,28 +20,30 @@ public final class HostPolls {
 
   private final NodeContext context;
   private final Supplier<HostSummary> summary;
-  private final Supplier<List<Sighting>> sightings;
+  private final Supplier<List<ObservedCommit>> observedCommits;
 
   private HostPolls(
-      NodeContext context, Supplier<HostSummary> summary, Supplier<List<Sighting>> sightings) {
+      NodeContext context,
+      Supplier<HostSummary> summary,
+      Supplier<List<ObservedCommit>> observedCommits) {
     this.context = context;
     this.summary = summary;
-    this.sightings = sightings;
+    this.observedCommits = observedCommits;
   }
 
   /** {@code summary} gives this host's disk, and the loads of the data shards that it leads. */
   public static void serve(
       NodeContext context,
       Supplier<HostSummary> summary,
-      Supplier<List<Sighting>> sightings,
+      Supplier<List<ObservedCommit>> observedCommits,
       LongConsumer onSequencersTime) {
-    HostPolls calls = new HostPolls(context, summary, sightings);
+    HostPolls calls = new HostPolls(context, summary, observedCommits);
     context
         .network()
         .serve(
             FleetCalls.POLL_HOSTS,
             (_, call) -> {
-              if (!call.getSightingsOnly() && call.getWallMillis() != 0) {
+              if (!call.getObservedCommitsOnly() && call.getWallMillis() != 0) {
                 onSequencersTime.accept(call.getWallMillis());
               }
               return calls.answer(call);
@@ -61,8 +63,10 @@ public final class HostPolls {
   }
 
   private HostSummary.Builder own(HostPoll call) {
-    if (call.getSightingsOnly()) {
-      return HostSummary.newBuilder().setHost(context.name()).addAllSightings(sightings.get());
+    if (call.getObservedCommitsOnly()) {
+      return HostSummary.newBuilder()
+          .setHost(context.name())
+          .addAllObservedCommits(observedCommits.get());
     }
     HostSummary.Builder host =
         HostSummary.newBuilder()

@@ -9,25 +9,33 @@ import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Members;
-import dev.flotilla.wire.raft.Sighting;
-import dev.flotilla.wire.raft.SightingList;
-import dev.flotilla.wire.raft.SightingsQuery;
+import dev.flotilla.wire.raft.ObservedCommit;
+import dev.flotilla.wire.raft.ObservedCommitList;
+import dev.flotilla.wire.raft.ObservedCommitsQuery;
 
 /** What the sequencer and the edges can ask of a shard's Raft group. */
 public final class ReplicaCalls {
   /**
    * A witness asks a leader about an entry that it saw committed. The leader answers with a later
-   * sighting if it has come through that entry, or is in a later era. Otherwise the call fails, and
-   * the shard halts unless that leader had been deposed.
+   * observed commit if it has come through that entry, or is in a later era. Otherwise the call
+   * fails, and the shard halts unless that leader had been deposed.
    */
-  public static final Method<Sighting, Sighting> CHECK_SIGHTING =
+  public static final Method<ObservedCommit, ObservedCommit> CHECK_OBSERVED_COMMIT =
       new Method<>(
-          540, "replica.check_sighting", Lane.REQUEST, Sighting.parser(), Sighting.parser());
+          540,
+          "replica.check_sighting",
+          Lane.REQUEST,
+          ObservedCommit.parser(),
+          ObservedCommit.parser());
 
   /** A host that has started asks a witness what it has seen of some shards. */
-  public static final Method<SightingsQuery, SightingList> RECALL_SIGHTINGS =
+  public static final Method<ObservedCommitsQuery, ObservedCommitList> RECALL_OBSERVED_COMMITS =
       new Method<>(
-          541, "witness.recall", Lane.REQUEST, SightingsQuery.parser(), SightingList.parser());
+          541,
+          "witness.recall",
+          Lane.REQUEST,
+          ObservedCommitsQuery.parser(),
+          ObservedCommitList.parser());
 
   /**
    * Tells the leader which members the shard should have, and is answered at once. The group gets

@@ -40,8 +40,8 @@ public final class Gateway {
               ControlCalls.CREATE_DATABASE.carrier().on(Lane.TRUNK),
               ControlCalls.DELETE_DATABASE.carrier().on(Lane.TRUNK),
               ShardCalls.FOLLOW,
-              ReplicaCalls.CHECK_SIGHTING,
-              ReplicaCalls.RECALL_SIGHTINGS)
+              ReplicaCalls.CHECK_OBSERVED_COMMIT,
+              ReplicaCalls.RECALL_OBSERVED_COMMITS)
           .collect(toImmutableMap(Method::number, method -> method));
 
   private Gateway() {}

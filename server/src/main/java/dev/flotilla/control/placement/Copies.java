@@ -32,23 +32,23 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   /**
    * Whether an override would lose nothing, and yet these nodes can elect no leader without one.
    */
-  public boolean needHealing(Stamp sighted) {
-    return !haveLeader() && proofOfNoLoss(sighted).filter(NoLoss::isOnlyWay).isPresent();
+  public boolean needHealing(Stamp observed) {
+    return !haveLeader() && proofOfNoLoss(observed).filter(NoLoss::isOnlyWay).isPresent();
   }
 
   /** The same, if two voters that could elect a leader do not, and may not reach each other. */
-  public boolean needThirdVote(Stamp sighted) {
+  public boolean needThirdVote(Stamp observed) {
     return !haveLeader()
         && withoutHungDisks().missing(Shards.holders(placement)).isEmpty()
-        && proofOfNoLoss(sighted).filter(it -> it.heir().getLatest().getHealable()).isPresent();
+        && proofOfNoLoss(observed).filter(it -> it.heir().getLatest().getHealable()).isPresent();
   }
 
-  /** The survey must have sought the entry that the witness has {@code sighted}. */
-  Optional<NoLoss> proofOfNoLoss(Stamp sighted) {
+  /** The survey must have sought the entry that the witness has {@code observed}. */
+  Optional<NoLoss> proofOfNoLoss(Stamp observed) {
     Copies able = withoutHungDisks();
     return able.best()
         .filter(_ -> byNode.values().stream().noneMatch(Copy::getHalted))
-        .filter(node -> mayHave(of(node), sighted))
+        .filter(node -> mayHave(of(node), observed))
         .map(node -> new NoLoss(able, of(node)))
         .filter(NoLoss::isProven);
   }
@@ -79,17 +79,17 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
 
   /**
    * Whether every quorum has a disk here that is neither new nor known to be old, and that has the
-   * {@code sighted} entry. The survey must have sought that. This is weaker than a proof of no
+   * {@code observed} entry. The survey must have sought that. This is weaker than a proof of no
    * loss, since one of those disks may have gone back unseen.
    */
-  boolean showNoLoss(Stamp sighted) {
+  boolean showNoLoss(Stamp observed) {
     List<String> holders = Shards.holders(placement);
     long whole =
         withoutHungDisks().byNode.values().stream()
             .filter(it -> it.getMayVouch() && it.hasFound())
             .count();
-    return sighted.hasPosition()
-        && Positions.eraOf(sighted.getPosition()) >= Shards.ledEra(placement)
+    return observed.hasPosition()
+        && Positions.eraOf(observed.getPosition()) >= Shards.ledEra(placement)
         && byNode.values().stream().noneMatch(Copy::getHalted)
         && whole >= Math.max(2, holders.size() - 1);
   }
@@ -334,10 +334,10 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
   }
 
   /** False if the copy lacks an entry that the witness has seen, and no operator has given up. */
-  private static boolean mayHave(Copy copy, Stamp sighted) {
-    return !sighted.hasPosition()
+  private static boolean mayHave(Copy copy, Stamp observed) {
+    return !observed.hasPosition()
         || copy.hasFound()
-        || Positions.eraOf(sighted.getPosition()) < wholeSinceEra(copy);
+        || Positions.eraOf(observed.getPosition()) < wholeSinceEra(copy);
   }
 
   private static boolean isSound(Copy copy) {

@@ -98,7 +98,7 @@ public final class Overrides {
   private final Sequencer sequencer;
   private final HostReports hostReports;
   private final Relocations relocations;
-  private final IntFunction<Stamp> sightings;
+  private final IntFunction<Stamp> observedCommits;
   private final IntConsumer onFoundedEmpty;
   private final OverrideSteps steps;
   private final Refounding refounding;
@@ -112,13 +112,13 @@ public final class Overrides {
       Sequencer sequencer,
       HostReports hostReports,
       Relocations relocations,
-      IntFunction<Stamp> sightings,
+      IntFunction<Stamp> observedCommits,
       IntConsumer onFoundedEmpty) {
     this.epoch = epoch;
     this.sequencer = sequencer;
     this.hostReports = hostReports;
     this.relocations = relocations;
-    this.sightings = sightings;
+    this.observedCommits = observedCommits;
     this.onFoundedEmpty = onFoundedEmpty;
     this.steps = new OverrideSteps(epoch.context);
     this.refounding = new Refounding(epoch);
@@ -193,12 +193,12 @@ public final class Overrides {
   }
 
   private CompletableFuture<Survey> survey(Placement placement) {
-    Stamp sighted = sightings.apply(placement.getShard());
+    Stamp observed = observedCommits.apply(placement.getShard());
     if (placement.hasPending() && !placement.getPending().getHeals()) {
       // That attempt may have given entries up.
       CompletableFuture<Boolean> showsNoLoss =
           placement.hasIntactSinceEra()
-              ? steps.survey(placement, sighted).thenApply(it -> it.showNoLoss(sighted))
+              ? steps.survey(placement, observed).thenApply(it -> it.showNoLoss(observed))
               : completedFuture(false);
       return steps
           .survey(placement)
@@ -206,14 +206,15 @@ public final class Overrides {
               showsNoLoss, (it, shows) -> new Survey(it, /* provesNoLoss= */ false, shows));
     }
     return steps
-        .survey(placement, sighted)
+        .survey(placement, observed)
         .thenCompose(first ->
-            steps.seekLacked(first.withoutFinds()).thenApply(it -> judge(it, first, sighted)));
+            steps.seekLacked(first.withoutFinds()).thenApply(it -> judge(it, first, observed)));
   }
 
-  /** Only the {@code first} answers tell who has the entry that the witness has sighted. */
-  private static Survey judge(Copies copies, Copies first, Stamp sighted) {
-    return new Survey(copies, first.proofOfNoLoss(sighted).isPresent(), first.showNoLoss(sighted));
+  /** Only the {@code first} answers tell who has the entry that the witness has observed. */
+  private static Survey judge(Copies copies, Copies first, Stamp observed) {
+    return new Survey(
+        copies, first.proofOfNoLoss(observed).isPresent(), first.showNoLoss(observed));
   }
 
   private CompletableFuture<Placement> decide(OverrideShard order, Survey found) {
@@ -310,17 +311,17 @@ public final class Overrides {
   }
 
   private void heal(Placement placement) {
-    Stamp sighted = sightings.apply(placement.getShard());
+    Stamp observed = observedCommits.apply(placement.getShard());
     attemptIfDue(
         placement,
         PendingOverride.newBuilder().setHeals(true).build(),
-        () -> steps.survey(placement, sighted).thenApply(it -> judge(it, it, sighted)),
-        copies -> copies.needHealing(sighted) || hasLongNeededThirdVote(copies, sighted));
+        () -> steps.survey(placement, observed).thenApply(it -> judge(it, it, observed)),
+        copies -> copies.needHealing(observed) || hasLongNeededThirdVote(copies, observed));
   }
 
-  private boolean hasLongNeededThirdVote(Copies copies, Stamp sighted) {
+  private boolean hasLongNeededThirdVote(Copies copies, Stamp observed) {
     int shard = copies.placement().getShard();
-    if (!copies.needThirdVote(sighted)) {
+    if (!copies.needThirdVote(observed)) {
       idleSinceNanos.remove(shard);
       return false;
     }

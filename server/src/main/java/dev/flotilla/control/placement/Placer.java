@@ -37,7 +37,7 @@ public final class Placer {
       Pins pins,
       ShardChooser chooser,
       DatabaseRebalancer.Mover mover,
-      IntFunction<Stamp> sightings,
+      IntFunction<Stamp> observedCommits,
       IntConsumer onFoundedEmpty,
       SequencerHandover handover) {
     this.epoch = epoch;
@@ -53,7 +53,7 @@ public final class Placer {
             sequencer,
             hostReports,
             replicaRebalancer.relocations(),
-            sightings,
+            observedCommits,
             onFoundedEmpty);
     this.lostRegions =
         new LostRegions(epoch, sequencer, hostReports, replicaRebalancer.relocations(), pins);

@@ -38,12 +38,12 @@ public final class Sequencer {
   private long lastChange;
 
   /** The store must hold exactly the log. */
-  public Sequencer(Epoch epoch, ShardSightings sightings) {
+  public Sequencer(Epoch epoch, ShardObservedCommits observedCommits) {
     this.epoch = epoch;
     this.log = epoch.log;
     this.publisher = new Publisher(epoch, this::onPublished);
     this.writer = new StoreWriter(epoch, publisher::onStored);
-    this.shardFeeder = new ShardFeeder(epoch, sightings);
+    this.shardFeeder = new ShardFeeder(epoch, observedCommits);
     this.checkpoints = new DeliveryMarks(epoch, this);
     this.published = new Watermark(log.published().getSequence());
     this.clockOriginMillis =

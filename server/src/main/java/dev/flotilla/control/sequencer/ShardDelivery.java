@@ -23,7 +23,7 @@ final class ShardDelivery {
   private final Epoch epoch;
   private final ShardClient shards;
   private final ShardProbes probes;
-  private final ShardSightings sightings;
+  private final ShardObservedCommits observedCommits;
   private final int shard;
   private final Consumer<Database> onUnborn;
 
@@ -43,14 +43,14 @@ final class ShardDelivery {
       Epoch epoch,
       ShardClient shards,
       ShardProbes probes,
-      ShardSightings sightings,
+      ShardObservedCommits observedCommits,
       int shard,
       Consumer<Database> onUnborn) {
     this.onUnborn = onUnborn;
     this.epoch = epoch;
     this.shards = shards;
     this.probes = probes;
-    this.sightings = sightings;
+    this.observedCommits = observedCommits;
     this.shard = shard;
     this.sent = epoch.log.map().delivered();
     this.committed = new Watermark(sent);
@@ -115,7 +115,7 @@ final class ShardDelivery {
             .setShard(shard)
             .addAllEntries(entries)
             .setDelivered(committed())
-            .setSighted(sightings.sighting(shard))
+            .setObserved(observedCommits.observedCommit(shard))
             .build();
     CompletableFuture<Cursor> call = shards.call(shard, ShardCalls.FOLLOW, follow, TIMEOUT);
     epoch.after(call, reply -> onReply(follow, reply, through), _ -> retryAfter(committed.level()));
@@ -123,8 +123,8 @@ final class ShardDelivery {
   }
 
   private void onReply(Follow follow, Cursor reply, long through) {
-    if (reply.hasSighting()) {
-      sightings.advance(follow.getSighted(), reply.getSighting());
+    if (reply.hasObservedCommit()) {
+      observedCommits.advance(follow.getObserved(), reply.getObservedCommit());
     }
     if (reply.getSequence() > epoch.log.published().getSequence()) {
       // The cursor counts a successor's entries, which have the numbers of this epoch's next ones.

@@ -31,12 +31,12 @@ public final class ShardFeeder {
   private final Epoch epoch;
   private final ShardClient client;
   private final ShardProbes probes;
-  private final ShardSightings sightings;
+  private final ShardObservedCommits observedCommits;
   private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
   private @Nullable Consumer<Database> onUnborn;
 
-  ShardFeeder(Epoch epoch, ShardSightings sightings) {
-    this.sightings = sightings;
+  ShardFeeder(Epoch epoch, ShardObservedCommits observedCommits) {
+    this.observedCommits = observedCommits;
     this.epoch = epoch;
     this.client =
         new ShardClient(
@@ -117,6 +117,8 @@ public final class ShardFeeder {
   private ShardDelivery delivery(int shard) {
     return deliveries.computeIfAbsent(
         shard,
-        _ -> new ShardDelivery(epoch, client, probes, sightings, shard, requireNonNull(onUnborn)));
+        _ ->
+            new ShardDelivery(
+                epoch, client, probes, observedCommits, shard, requireNonNull(onUnborn)));
   }
 }

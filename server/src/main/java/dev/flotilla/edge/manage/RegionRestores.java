@@ -84,7 +84,8 @@ public final class RegionRestores {
     context.topology().with(Role.HOST).stream()
         .filter(host -> !host.region().equals(region))
         .forEach(host -> scouts.putIfAbsent(host.site(), host.name()));
-    HostPoll poll = HostPoll.newBuilder().addAllHosts(lostHosts).setSightingsOnly(true).build();
+    HostPoll poll =
+        HostPoll.newBuilder().addAllHosts(lostHosts).setObservedCommitsOnly(true).build();
     return nodePoll
         .ask(List.copyOf(scouts.values()), FleetCalls.POLL_HOSTS, poll, SEARCH_TIMEOUT)
         .thenAccept(answers ->

@@ -95,7 +95,7 @@ public final class Candidate implements RaftRole {
     if (message.hasVoteReply()) {
       VoteReply reply = message.getVoteReply();
       if (reply.getGranted() && reply.getPreVote() == request.getPreVote()) {
-        raft.recollection.add(reply.getSightedList());
+        raft.witnessReports.add(reply.getObservedList());
         raft.hardState.setUnsure(raft.hardState.isUnsure() || message.getUnsure());
         count(from);
       }

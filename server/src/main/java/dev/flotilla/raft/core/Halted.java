@@ -39,15 +39,15 @@ public final class Halted implements RaftRole {
   }
 
   /**
-   * A leader halts as it applies a sighting, before it has told its followers that the entry is
-   * committed. The notice tells them, and each then judges its own copy.
+   * A leader halts as it applies an observed commit, before it has told its followers that the
+   * entry is committed. The notice tells them, and each then judges its own copy.
    */
   static void onNotice(Log log, Halt notice) {
     long index = notice.getEntry().getIndex();
     if (index > log.commit() && log.has(notice.getEntry())) {
       // A member of the other history may have another entry at the same position.
       Entry entry = log.entryAt(index);
-      if (entry.isSighting() && entry.sighting().equals(notice.getSighting())) {
+      if (entry.isObservedCommit() && entry.observedCommit().equals(notice.getObservedCommit())) {
         log.commitTo(index);
       }
     }
@@ -55,7 +55,7 @@ public final class Halted implements RaftRole {
 
   @Override
   public void tick() {
-    if (halt.hasSighting() && ticks++ % NOTICE_TICKS == 0) {
+    if (halt.hasObservedCommit() && ticks++ % NOTICE_TICKS == 0) {
       Memberships.everyone(raft.log.membership()).stream()
           .filter(member -> !member.equals(raft.node.name()))
           .forEach(member -> raft.send(member, raft.message().setHalt(halt)));
@@ -75,9 +75,9 @@ public final class Halted implements RaftRole {
   }
 
   private String reason() {
-    Position seen = halt.getSighting().getPosition();
+    Position seen = halt.getObservedCommit().getPosition();
     return "is halted on this node, because disks have been set back: "
-        + (halt.hasSighting()
+        + (halt.hasObservedCommit()
             ? "this copy lacks entry %s of term %s, which a witness saw committed"
                 .formatted(seen.getIndex(), seen.getTerm())
             : "a leader had another history than this copy");

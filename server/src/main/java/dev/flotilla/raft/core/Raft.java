@@ -79,7 +79,7 @@ public final class Raft {
   public final Log log;
   public final HardState hardState;
   public final GivingUp givingUp = new GivingUp(this);
-  public final Recollection recollection = new Recollection();
+  public final WitnessReports witnessReports = new WitnessReports();
 
   /** See {@code Replicas.keepLogsUntilReleased}. */
   public boolean keepsLogUntilReleased;
@@ -289,8 +289,8 @@ public final class Raft {
   }
 
   /** A witness saw this entry committed, so a leader of an earlier term has been deposed. */
-  public void onSighted(Stamp stamp) {
-    recollection.add(List.of(stamp));
+  public void onObserved(Stamp stamp) {
+    witnessReports.add(List.of(stamp));
     leaveTermsBefore(stamp.getPosition().getTerm());
   }
 
@@ -320,7 +320,7 @@ public final class Raft {
   public void trustDisk(long term, Position floor) {
     node.outdateEarlierDisks().accept(shard);
     isInLatestLife = true;
-    recollection.stopWaiting();
+    witnessReports.stopWaiting();
     restartCheck = null;
     hardState.restore(node.incarnation(), term, node.name(), floor);
   }
@@ -330,7 +330,7 @@ public final class Raft {
     entries.forEach(entry -> log.append(new Entry(entry.toByteString())));
     trustDisk(Math.max(origin.getTerm(), term()), origin);
     setCondition(Condition.SOUND);
-    recollection.end();
+    witnessReports.end();
     votesHeldUntil = now;
     role = new Follower(this, "");
     if (isPreferredLeader()) {
@@ -551,7 +551,7 @@ public final class Raft {
 
   boolean isHoldingVotes() {
     return now < votesHeldUntil
-        || recollection.isAwaited()
+        || witnessReports.isAwaited()
         || isCheckingRestart()
         || role instanceof Leader
         || (role instanceof Follower follower && follower.expectsLateHeartbeat());
@@ -577,7 +577,7 @@ public final class Raft {
 
   /** The group has a leader, this replica or another. */
   void onElected() {
-    recollection.end();
+    witnessReports.end();
     leaderlessTicks = 0;
     leaderlessTerms = 0;
   }
@@ -778,7 +778,7 @@ public final class Raft {
     }
     observe(term);
     if (deserves && hardState.tryVote(from)) {
-      reply.setGranted(true).addAllSighted(recollection.sighted());
+      reply.setGranted(true).addAllObserved(witnessReports.observed());
       role = new Follower(this, "");
     }
     sendAfterSync(from, message().setVoteReply(reply));

@@ -285,7 +285,7 @@ public final class Member implements Replica {
         && machine != null
         && raft.role() instanceof Leader leader
         && leader.isEstablished()
-        && Sightings.tryClear(this, leader)) {
+        && ObservedCommits.tryClear(this, leader)) {
       LOG.info("Leading shard {} in term {}", shard(), raft.term());
       context.metrics().counter("flotilla.raft.elections.won").increment();
       waiters = new LeaderWaiters(leader, raft.term(), driver.rounds);
@@ -492,8 +492,8 @@ public final class Member implements Replica {
     hasUnstagedState = wasUnstaged || entry.isCommand();
     if (entry.isScrub()) {
       hashes.start(this, index);
-    } else if (entry.isSighting()) {
-      Sightings.onApplied(this, index, entry);
+    } else if (entry.isObservedCommit()) {
+      ObservedCommits.onApplied(this, index, entry);
     }
     if (waiters != null) {
       waiters.onApplied(index);

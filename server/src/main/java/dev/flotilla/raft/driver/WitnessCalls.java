@@ -4,20 +4,20 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.core.NonMember;
-import dev.flotilla.raft.core.Recollection;
+import dev.flotilla.raft.core.WitnessReports;
 import dev.flotilla.raft.log.Memberships;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.transport.Caller;
-import dev.flotilla.wire.raft.Sighting;
-import dev.flotilla.wire.raft.SightingsQuery;
+import dev.flotilla.wire.raft.ObservedCommit;
+import dev.flotilla.wire.raft.ObservedCommitsQuery;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** Fills each replica's {@code Recollection}, with one call for each witness. */
+/** Fills each replica's {@code WitnessReports}, with one call for each witness. */
 public final class WitnessCalls {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Duration PAUSE = Duration.ofMillis(300);
@@ -38,15 +38,16 @@ public final class WitnessCalls {
   public void tick() {
     List<Member> asking =
         members.values().stream()
-            .filter(it -> it.raft.recollection.isAsking() && !(it.raft.role() instanceof NonMember))
+            .filter(
+                it -> it.raft.witnessReports.isAsking() && !(it.raft.role() instanceof NonMember))
             .toList();
     for (Member member : asking) {
-      member.raft.recollection.tick();
+      member.raft.witnessReports.tick();
       reviewWaits(member);
     }
     for (String witness : witnesses.names()) {
       List<Member> unanswered =
-          asking.stream().filter(it -> !it.raft.recollection.hasAnswerOf(witness)).toList();
+          asking.stream().filter(it -> !it.raft.witnessReports.hasAnswerOf(witness)).toList();
       if (!unanswered.isEmpty() && busy.add(witness)) {
         ask(witness, unanswered);
       }
@@ -54,15 +55,15 @@ public final class WitnessCalls {
   }
 
   private void ask(String witness, List<Member> askers) {
-    SightingsQuery query =
-        SightingsQuery.newBuilder()
+    ObservedCommitsQuery query =
+        ObservedCommitsQuery.newBuilder()
             .addAllShards(askers.stream().map(Member::shard).toList())
             .build();
     Futures.on(
         loop,
-        caller.call(witness, ReplicaCalls.RECALL_SIGHTINGS, query, TIMEOUT),
+        caller.call(witness, ReplicaCalls.RECALL_OBSERVED_COMMITS, query, TIMEOUT),
         answer -> {
-          answer.getSightingsList().forEach(sighting -> tell(witness, sighting));
+          answer.getObservedCommitsList().forEach(observedCommit -> tell(witness, observedCommit));
           onEnded(witness, askers, /* wasAnswered= */ true);
           busy.remove(witness);
         },
@@ -72,12 +73,12 @@ public final class WitnessCalls {
         });
   }
 
-  private void tell(String witness, Sighting sighting) {
-    Member member = members.get(sighting.getShard());
+  private void tell(String witness, ObservedCommit observedCommit) {
+    Member member = members.get(observedCommit.getShard());
     if (member != null) {
-      member.raft.onSighted(sighting.getStamp());
-      if (sighting.getStamp().hasPosition() && !isMember(witness, member)) {
-        member.raft.recollection.stopWaitingForOutsider();
+      member.raft.onObserved(observedCommit.getStamp());
+      if (observedCommit.getStamp().hasPosition() && !isMember(witness, member)) {
+        member.raft.witnessReports.stopWaitingForOutsider();
       }
       member.settle();
     }
@@ -85,18 +86,18 @@ public final class WitnessCalls {
 
   private void onEnded(String witness, List<Member> askers, boolean wasAnswered) {
     for (Member member : askers) {
-      member.raft.recollection.onCallEnded(witness, wasAnswered);
+      member.raft.witnessReports.onCallEnded(witness, wasAnswered);
       reviewWaits(member);
     }
   }
 
   /** Nothing waits for the centre. */
   private void reviewWaits(Member member) {
-    Recollection recollection = member.raft.recollection;
-    recollection.stopWaitingIfTried(witnesses.names());
+    WitnessReports witnessReports = member.raft.witnessReports;
+    witnessReports.stopWaitingIfTried(witnesses.names());
     if (witnesses.outsideCentre().stream()
-        .allMatch(it -> isMember(it, member) || recollection.hasAnswerOf(it))) {
-      recollection.stopWaitingForOutsider();
+        .allMatch(it -> isMember(it, member) || witnessReports.hasAnswerOf(it))) {
+      witnessReports.stopWaitingForOutsider();
     }
   }
 

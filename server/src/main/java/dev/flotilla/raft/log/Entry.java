@@ -88,8 +88,8 @@ public final class Entry {
     return kind == LogEntry.OPENING_FIELD_NUMBER;
   }
 
-  public boolean isSighting() {
-    return kind == LogEntry.SIGHTING_FIELD_NUMBER;
+  public boolean isObservedCommit() {
+    return kind == LogEntry.OBSERVED_COMMIT_FIELD_NUMBER;
   }
 
   /** A view, not a copy. */
@@ -101,7 +101,7 @@ public final class Entry {
     return Records.parse(TermOpening.parser(), payload());
   }
 
-  public Stamp sighting() {
+  public Stamp observedCommit() {
     return Records.parse(Stamp.parser(), payload());
   }
 

@@ -29,8 +29,8 @@ public final class Succession {
     Log log = raft.log;
     Copy.Builder copy = Copy.newBuilder();
     Halt halt = raft.hardState.halt();
-    if (halt != null && halt.hasSighting()) {
-      copy.setLacked(halt.getSighting());
+    if (halt != null && halt.hasObservedCommit()) {
+      copy.setLacked(halt.getObservedCommit());
     }
     if (sought.hasPosition()
         && log.has(sought.getPosition())

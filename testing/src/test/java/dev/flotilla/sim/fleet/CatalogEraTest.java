@@ -47,7 +47,7 @@ class CatalogEraTest {
         .network()
         .dropIf(it ->
             two.contains(it.from()) != two.contains(it.to())
-                && !it.method().equals(ReplicaCalls.RECALL_SIGHTINGS));
+                && !it.method().equals(ReplicaCalls.RECALL_OBSERVED_COMMITS));
 
     a.restart();
     c.restart();

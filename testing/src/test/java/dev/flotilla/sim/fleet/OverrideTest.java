@@ -267,7 +267,7 @@ class OverrideTest {
     write(made, 1);
   }
 
-  /** The disk looks whole, but lacks the entry that the sequencer has sighted. */
+  /** The disk looks whole, but lacks the entry that the sequencer has observed. */
   @Test
   void ifThatRebootBroughtAnOldDiskTheDatabaseIsNotMadeAgainEmpty() {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());

@@ -34,15 +34,18 @@ enum PlantedBug {
       "control/placement/Copies", ".max( comparing( this::of", ".min(comparing(this::of"),
   OPEN_OVERRIDE_IS_FORGOTTEN("control/placement/Overrides", "resumeIfDue(placement);", ""),
   WITNESS_SEES_UNCOMMITTED_ENTRIES(
-      "raft/driver/Sightings", "member.appliedStamp()", "member.stampOf(member.raft.log.last())"),
-  DEPOSED_LEADER_JUDGES_A_SIGHTING(
-      "raft/driver/Sightings",
-      "leader.append(LogEntry.newBuilder().setSighting(sighted));",
+      "raft/driver/ObservedCommits",
+      "member.appliedStamp()",
+      "member.stampOf(member.raft.log.last())"),
+  DEPOSED_LEADER_JUDGES_AN_OBSERVED_COMMIT(
+      "raft/driver/ObservedCommits",
+      "leader.append(LogEntry.newBuilder().setObservedCommit(observed));",
       "Halted.halt(member.raft, Halt.getDefaultInstance());"),
   WITNESS_GOES_BY_THE_INDEX("control/Witness", "stamp.getTermId() == last.getTermId()", "true"),
-  WITNESS_FORGETS_AT_A_RESTART("control/Witness", "sightings.put(stored.getShard(), stored);", ""),
-  SIGHTING_OF_AN_EARLIER_ERA_COUNTS(
-      "raft/driver/Sightings", "Terms.eraOf(sighted) < member.wholeSinceEra()", "false"),
+  WITNESS_FORGETS_AT_A_RESTART(
+      "control/Witness", "observedCommits.put(stored.getShard(), stored);", ""),
+  OBSERVED_COMMIT_OF_AN_EARLIER_ERA_COUNTS(
+      "raft/driver/ObservedCommits", "Terms.eraOf(observed) < member.wholeSinceEra()", "false"),
   FOLLOWER_IGNORES_THE_TERMS_ID("raft/core/Follower", "ownId == leadersId ||", "true ||"),
   READ_IS_NOT_CONFIRMED(
       "raft/core/Confirmation", "return round <= confirmedRound;", "return true;"),

@@ -40,7 +40,7 @@ class PowerCutTest {
     members.forEach(it -> it.disk().restore(old.get(members.indexOf(it))));
     shard.world.checkAlways(() ->
         assertThat(members.stream().filter(Machine::isUp))
-            .flatMap(it -> shard.fleet.replicas(it).sightings())
+            .flatMap(it -> shard.fleet.replicas(it).observedCommits())
             .as("the shards that serve")
             .noneMatch(it -> it.getShard() == shard.number));
 

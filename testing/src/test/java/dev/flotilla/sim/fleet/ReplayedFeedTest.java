@@ -62,7 +62,9 @@ class ReplayedFeedTest {
 
   @Test
   void norIsOneThatNoPollHasSeen() {
-    world.network().dropIf(it -> it.body() instanceof HostPoll poll && poll.getSightingsOnly());
+    world
+        .network()
+        .dropIf(it -> it.body() instanceof HostPoll poll && poll.getObservedCommitsOnly());
     Database written = createAndWrite();
     world.runFor(ofMillis(20)); // A simulated crash also loses the messages that are on the wire.
 
@@ -88,7 +90,9 @@ class ReplayedFeedTest {
 
   @Test
   void norIsOneAfterWhichTheCentreLosesPowerToo() {
-    world.network().dropIf(it -> it.body() instanceof HostPoll poll && poll.getSightingsOnly());
+    world
+        .network()
+        .dropIf(it -> it.body() instanceof HostPoll poll && poll.getObservedCommitsOnly());
     world.runFor(ofSeconds(1));
     Database written = createAndWrite();
     world.runFor(ofMillis(30));
@@ -212,8 +216,8 @@ class ReplayedFeedTest {
   }
 
   private static boolean isOfWitness(Message message) {
-    return message.method().equals(ReplicaCalls.CHECK_SIGHTING)
-        || message.method().equals(ReplicaCalls.RECALL_SIGHTINGS);
+    return message.method().equals(ReplicaCalls.CHECK_OBSERVED_COMMIT)
+        || message.method().equals(ReplicaCalls.RECALL_OBSERVED_COMMITS);
   }
 
   private void assertLost(Database database) {

@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
 final class SetBack implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SetBack.class);
 
-  /** In a healthy fleet, every control node has stored a sighting of a commit by then. */
+  /** In a healthy fleet, every control node has stored an observed commit of a commit by then. */
   private static final Duration WITNESSED_AFTER = ofMillis(1_500);
 
   /** How far a shard's leader has come, and through which terms. */

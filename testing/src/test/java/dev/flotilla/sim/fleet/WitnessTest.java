@@ -12,7 +12,7 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.raft.Envelope;
-import dev.flotilla.wire.raft.Sighting;
+import dev.flotilla.wire.raft.ObservedCommit;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +65,7 @@ class WitnessTest {
     world.runFor(ofSeconds(2));
     others.forEach(Machine::crash);
 
-    world.network().dropIf(it -> it.method().equals(ReplicaCalls.CHECK_SIGHTING));
+    world.network().dropIf(it -> it.method().equals(ReplicaCalls.CHECK_OBSERVED_COMMIT));
     setBack.run();
     others.forEach(Machine::restart);
     deposed.resume();
@@ -221,16 +221,16 @@ class WitnessTest {
   }
 
   @Test
-  void aDeposedLeaderThatLacksASightingStopsNothing() {
+  void aDeposedLeaderThatLacksAnObservedCommitStopsNothing() {
     Machine deposed = world.machine(replicaOn(a).getLeader());
     Machine other = deposed == b ? c : b;
     deposed.suspend();
     world.network().dropIf(it -> it.body() instanceof Envelope && it.to().equals(deposed.name()));
-    List<Sighting> seen = new ArrayList<>();
+    List<ObservedCommit> seen = new ArrayList<>();
     world
         .network()
         .observe(message -> {
-          if (message.body() instanceof Sighting it && it.getShard() == notebook.shard()) {
+          if (message.body() instanceof ObservedCommit it && it.getShard() == notebook.shard()) {
             seen.add(it);
           }
         });
@@ -242,7 +242,7 @@ class WitnessTest {
         deposed
             .context()
             .network()
-            .call(deposed.name(), ReplicaCalls.CHECK_SIGHTING, seen.getLast(), ofSeconds(1));
+            .call(deposed.name(), ReplicaCalls.CHECK_OBSERVED_COMMIT, seen.getLast(), ofSeconds(1));
     assertThat(world.awaitFailure(check)).hasMessageContaining("lacks that entry");
 
     world.network().dropIf(_ -> false);
@@ -296,7 +296,7 @@ class WitnessTest {
   private boolean isServed() {
     return hosts.stream()
         .filter(Machine::isUp)
-        .flatMap(it -> fleet.replicas(it).sightings().stream())
+        .flatMap(it -> fleet.replicas(it).observedCommits().stream())
         .anyMatch(it -> it.getShard() == notebook.shard());
   }
 

@@ -17,8 +17,8 @@ import java.util.Set;
  * <p>A witness on one of the shard's own members goes back with that member's disk. So where that
  * may have happened to two, as after a power cut, they wait longer for one outside the shard.
  */
-public final class Recollection {
-  private final Set<Stamp> sighted = new LinkedHashSet<>();
+public final class WitnessReports {
+  private final Set<Stamp> observed = new LinkedHashSet<>();
   private final Set<String> answered = new HashSet<>();
   private final Set<String> tried = new HashSet<>();
   private boolean isAsking;
@@ -81,10 +81,10 @@ public final class Recollection {
   }
 
   void add(Collection<Stamp> stamps) {
-    sighted.addAll(stamps);
+    observed.addAll(stamps);
   }
 
-  public List<Stamp> sighted() {
-    return List.copyOf(sighted);
+  public List<Stamp> observed() {
+    return List.copyOf(observed);
   }
 }
