@@ -37,6 +37,23 @@ describe("a COMMIT that its host fails", () => {
     assert.deepEqual(await database.column("SELECT id FROM parent"), []);
   });
 
+  for (const rollback of ["", "ROLLBACK"]) {
+    it(`keeps temporary tables and settings, ${rollback ? "with" : "without"} a ROLLBACK`, async () => {
+      const { database, client } = await open();
+      await client.exec("CREATE TEMP TABLE mine AS SELECT 2 AS id; PRAGMA recursive_triggers = ON");
+      await client.exec("BEGIN; INSERT INTO parent VALUES (1); INSERT INTO mine VALUES (3)");
+      await configure(database, { block_writes: true });
+      await assert.rejects(client.exec("COMMIT"), /block_writes/);
+      await configure(database, { block_writes: false });
+      if (rollback) await client.exec(rollback);
+
+      await client.exec("INSERT INTO parent SELECT id FROM mine");
+      assert.deepEqual(await database.column("SELECT id FROM parent"), [2]);
+      const setting = (await client.get("PRAGMA recursive_triggers")) as Record<string, unknown>;
+      assert.equal(setting.recursive_triggers, 1);
+    });
+  }
+
   it("leaves the transaction open after a deferred foreign key, as SQLite does", async () => {
     const { database, client } = await open();
     await client.exec("BEGIN; INSERT INTO child VALUES (1)");

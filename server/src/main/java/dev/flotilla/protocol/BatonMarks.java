@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.flotilla.wire.move.Baton;
 import java.util.Base64;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -51,8 +52,8 @@ public record BatonMarks(
    */
   public static final String UNUSED = "unused";
 
-  /** It has the form of {@link #lostTo}, so that an edge of 0.5.0 takes it for a lost one. */
-  private static final String FAILED_COMMIT_START = Tracking.LOST.text + "0".repeat(16) + ".";
+  /** The last of the marks, where an edge of 0.5.0 overlooks it. */
+  private static final String FAILED_COMMIT = "c.";
 
   private static final int NAME_BYTES = 18;
   private static final Pattern LOST_START =
@@ -115,23 +116,36 @@ public record BatonMarks(
     return lost(request + "." + lastBaton);
   }
 
-  /**
-   * What follows a lost transaction's baton once its {@code COMMIT} has been refused. That ends it,
-   * unless the baton names a request whose repeat may yet find it committed.
-   */
+  /** Whether a repeat of the request that it names may yet find its transaction committed. */
+  public static boolean namesRequest(String baton) {
+    Matcher start = LOST_START.matcher(baton);
+    return start.lookingAt() && start.group(1) != null;
+  }
+
+  public static boolean names(String baton, HashCode request) {
+    return baton.startsWith(lostTo(request, ""));
+  }
+
+  /** What follows a lost transaction's baton once its {@code COMMIT} has failed. */
   public static String afterFailedCommit(String baton) {
-    String last = original(baton);
-    return baton.equals(lost(last)) ? FAILED_COMMIT_START + last : baton;
+    return in(baton).isLost() && !has(baton, FAILED_COMMIT)
+        ? new StringBuilder(baton).insert(baton.lastIndexOf('.') + 1, FAILED_COMMIT).toString()
+        : baton;
   }
 
   /** Its transaction has ended, and it goes on as {@link #afterRollback}, with or without one. */
   public static boolean isAfterFailedCommit(String baton) {
-    return baton.startsWith(FAILED_COMMIT_START);
+    return baton.startsWith(Tracking.LOST.text) && has(baton, FAILED_COMMIT);
+  }
+
+  /** Whether its transaction is lost, but may still hold the lock at its host. */
+  public static boolean awaitsEnd(String baton) {
+    return in(baton).isLost() && (!isAfterFailedCommit(baton) || namesRequest(baton));
   }
 
   /** The baton that the host last gave, whether or not its transaction has been lost since. */
   public static String original(String baton) {
-    return LOST_START.matcher(baton).replaceFirst("");
+    return LOST_START.matcher(baton.replace("." + FAILED_COMMIT, ".")).replaceFirst("");
   }
 
   /**
@@ -139,6 +153,9 @@ public record BatonMarks(
    * never drops a setting in silence, and keeps the last rowid and the counts of changes.
    */
   public static String afterRollback(String baton) {
+    if (isAfterFailedCommit(baton) && in(original(baton)).isInAutocommit()) {
+      return original(baton); // Its host has rolled the transaction back, and kept the stream.
+    }
     BatonMarks marks = in(baton);
     if (marks.isTied) {
       return inAutocommit(/* hasKeysOff= */ false, /* isTied= */ true, /* isNew= */ false)
@@ -188,7 +205,10 @@ public record BatonMarks(
 
   private static boolean has(String baton, String mark) {
     int at = baton.indexOf(mark);
-    return at == 0 || (at > 0 && baton.charAt(at - 1) == '.');
+    while (at > 0 && baton.charAt(at - 1) != '.') {
+      at = baton.indexOf(mark, at + 1);
+    }
+    return at >= 0;
   }
 
   private String before(String hostPart) {

@@ -22,14 +22,18 @@ final class FailedCommit {
 
   private FailedCommit() {}
 
-  /**
-   * Its error, if the edge may treat it as a refusal of its own. It may not if the stream has more
-   * to lose than the transaction, or if SQLite would keep that open for another try.
-   */
+  /** What the edge sends in the client's place. It asks, so that the stream stays tracked. */
+  static Buffer rollback() {
+    PipelineRequest.Builder requests = PipelineRequest.newBuilder();
+    requests.addRequestsBuilder().getSequenceBuilder().setSql("ROLLBACK");
+    requests.addRequestsBuilder().getGetAutocommitBuilder();
+    return Buffer.of(requests.build());
+  }
+
+  /** Its error, unless SQLite would keep the transaction open for another try. */
   static Optional<SqlError> in(Buffer requests, Buffer answer) {
     BatonMarks marks = BatonMarks.in(EncodedResult.batonIn(answer));
     if (marks.tracking() != BatonMarks.Tracking.IN_TRANSACTION
-        || marks.isTied()
         || requests.size() > MAX_REQUEST_BYTES
         || !onlyCommits(requests)) {
       return Optional.empty();

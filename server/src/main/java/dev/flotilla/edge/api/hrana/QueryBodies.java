@@ -62,7 +62,13 @@ public final class QueryBodies {
                     .format()
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .whenComplete((_, _) -> onDecoded.run())
-        .thenApply(baton -> TrackedTransactions.current(baton, requests))
+        .thenApply(baton -> {
+          String current = TrackedTransactions.current(baton, caller.idempotencyKey(), requests);
+          if (BatonMarks.awaitsEnd(baton)) {
+            closeIfLeft(endpoint, baton, current);
+          }
+          return current;
+        })
         .thenCompose(baton ->
             BatonMarks.in(baton).isLost()
                     && QueryShortcut.takes(endpoint.format())
@@ -86,12 +92,10 @@ public final class QueryBodies {
             requests.array().length,
             () -> clientLoop.run(endpoint.accessFor(baton).checkCurrent(), sent, adapted, caller))
         .thenCompose(result ->
-            respond(
-                endpoint,
-                requests,
-                libsql == null
-                    ? endFailedCommit(endpoint, requests, result)
-                    : takesUrl(endpoint) ? finish(endpoint, libsql, result) : result))
+            libsql == null
+                ? endFailedCommit(endpoint, requests, result)
+                : completedFuture(takesUrl(endpoint) ? finish(endpoint, libsql, result) : result))
+        .thenCompose(result -> respond(endpoint, requests, result))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           if (libsql != null && !baton.isEmpty() && failure.code() == Code.STREAM_EXPIRED) {
@@ -107,19 +111,23 @@ public final class QueryBodies {
         });
   }
 
-  private Queries.Result endFailedCommit(
+  private CompletableFuture<Queries.Result> endFailedCommit(
       QueryEndpoint endpoint, Buffer requests, Queries.Result result) {
     SqlError error =
         QueryShortcut.takes(endpoint.format())
             ? FailedCommit.in(requests, result.answer()).orElse(null)
             : null;
     if (error == null) {
-      return result;
+      return completedFuture(result);
     }
     String baton = EncodedResult.batonIn(result.answer());
-    clientLoop.close(endpoint.access(), baton);
-    Buffer answer = LostTransaction.answer(requests, error, BatonMarks.lost(baton));
-    return new Queries.Result(result.database(), result.servedBy(), answer);
+    return clientLoop
+        .run(endpoint.access(), baton, FailedCommit.rollback(), Queries.THE_EDGE)
+        .handle((rolledBack, _) -> {
+          String last = rolledBack == null ? baton : EncodedResult.batonIn(rolledBack.answer());
+          Buffer answer = LostTransaction.answer(requests, error, BatonMarks.lost(last));
+          return new Queries.Result(result.database(), result.servedBy(), answer);
+        });
   }
 
   private Queries.Result finish(
@@ -154,18 +162,21 @@ public final class QueryBodies {
     return endpoint.format() instanceof BodyFormat.Pipeline;
   }
 
-  /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    String next = EncodedResult.batonIn(answer);
-    if (!baton.isEmpty()
-        && !BatonMarks.isAfterFailedCommit(baton)
-        && (!BatonMarks.in(next).isLost() || BatonMarks.isAfterFailedCommit(next))) {
-      clientLoop.close(endpoint.access(), BatonMarks.original(baton));
+    if (BatonMarks.in(baton).isLost() ? BatonMarks.awaitsEnd(baton) : !baton.isEmpty()) {
+      closeIfLeft(endpoint, baton, EncodedResult.batonIn(answer));
     }
     return budget.encode(
         endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));
+  }
+
+  /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
+  private void closeIfLeft(QueryEndpoint endpoint, String baton, String next) {
+    if (!BatonMarks.awaitsEnd(next)) {
+      clientLoop.close(endpoint.access(), BatonMarks.original(baton));
+    }
   }
 
   /** See {@link dev.flotilla.edge.http.Service.Refuser}. */

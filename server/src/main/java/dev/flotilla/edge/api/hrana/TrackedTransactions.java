@@ -70,10 +70,12 @@ final class TrackedTransactions {
   }
 
   /**
-   * The baton under which a request runs: one that has work to do leaves a failed commit behind.
+   * The baton under which a request runs: one that has new work to do leaves a failed commit
+   * behind.
    */
-  static String current(String baton, Buffer requests) {
+  static String current(String baton, String key, Buffer requests) {
     return BatonMarks.isAfterFailedCommit(baton)
+            && !isRepeat(baton, key, requests)
             && !LostTransaction.beginsWithRollback(requests)
             && !new PipelinePeek().onlyAsksAutocommit(requests)
         ? BatonMarks.afterRollback(baton)
@@ -103,8 +105,7 @@ final class TrackedTransactions {
 
   /** Whether a lost transaction's baton comes with the very request that it names. */
   static boolean isRepeat(String baton, String key, Buffer requests) {
-    return !key.isEmpty()
-        && baton.equals(BatonMarks.lostTo(hash(key, requests), BatonMarks.original(baton)));
+    return !key.isEmpty() && BatonMarks.names(baton, hash(key, requests));
   }
 
   private static boolean isInTransaction(String baton) {

@@ -161,20 +161,41 @@ class TrackedTransactionsTest {
   @Test
   void onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost() {
     rig.peers.queryFailure = Optional.of(Code.INTERNAL.because("who knows"));
-    String lost = assertRefused(postKeyed(script(OPEN, "COMMIT"), "key"), "INTERNAL");
+    String lost = assertRefused(postKeyed(script(OPEN, "INSERT; COMMIT"), "key"), "INTERNAL");
     rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));
-    assertThat(assertRefused(postKeyed(script(lost, "COMMIT"), "key"), "OVERLOADED"))
+    assertThat(assertRefused(postKeyed(script(lost, "INSERT; COMMIT"), "key"), "OVERLOADED"))
         .isEqualTo(lost);
     rig.peers.queryFailure = Optional.empty();
     rig.peers.queries.clear();
 
     assertRefused(postKeyed(script(lost, "INSERT"), "key"), "STREAM_EXPIRED");
-    assertRefused(postKeyed(script(lost, "COMMIT"), "other"), "STREAM_EXPIRED");
-    assertRefused(post(script(lost, "COMMIT")), "STREAM_EXPIRED");
+    assertRefused(postKeyed(script(lost, "INSERT; COMMIT"), "other"), "STREAM_EXPIRED");
+    assertRefused(post(script(lost, "INSERT; COMMIT")), "STREAM_EXPIRED");
     assertThat(rig.peers.queries).isEmpty();
 
-    postKeyed(script(lost, "COMMIT"), "key");
+    postKeyed(script(lost, "INSERT; COMMIT"), "key");
     assertThat(rig.peers.queries).singleElement().matches(it -> it.getBaton().equals(OPEN));
+  }
+
+  @Test
+  void aKeyedCommitInDoubtCanBeRepeatedOrLeftBehind() {
+    rig.peers.queryFailure = Optional.of(Code.INTERNAL.because("who knows"));
+    String ended = assertRefused(postKeyed(script(OPEN, "COMMIT"), "key"), "INTERNAL");
+    assertThat(assertRefused(postKeyed(script(ended, "COMMIT"), "key"), "INTERNAL"))
+        .isEqualTo(ended);
+    rig.peers.queryFailure = Optional.empty();
+    postKeyed(script(ended, "COMMIT"), "key");
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(rig.peers.queries)
+        .hasSize(3)
+        .allMatch(it -> it.getBaton().equals(OPEN) && it.getRequests(0).hasSequence());
+
+    rig.peers.queries.clear();
+    postKeyed(script(ended, "INSERT"), "next");
+    wire.runFor(Duration.ofSeconds(1));
+    assertThat(rig.peers.queries)
+        .extracting(it -> it.getBaton() + " " + it.getRequests(0).getRequestCase())
+        .containsExactlyInAnyOrder(OPEN + " CLOSE", " SEQUENCE");
   }
 
   @Test
