@@ -26,6 +26,8 @@ accessMode: ReadWriteOncePod
 fleet: {}
 # A Secret whose keys those fields can name, as in catalog_url: {env: CATALOG_URL}.
 envFromSecret: ""
+# A copy of a lost fleet's Secret NAME-fleet. The install then restores that fleet from its backup.
+restoreFrom: ""
 
 service: {type: ClusterIP, port: 8443, clusterIP: "", annotations: {}}
 publicUrl: "" # The Service's own address.

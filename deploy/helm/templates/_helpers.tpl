@@ -28,6 +28,7 @@ app.kubernetes.io/instance: {{ .Release.Name }}
 {{- $topology := merge (dict "nodes" $nodes) (deepCopy .Values.fleet) }}
 {{- if not $topology.catalog_url }}
   {{- if gt (int .Values.control.count) 1 }}{{ fail "several control nodes need PostgreSQL; set fleet.catalog_url" }}{{ end }}
+  {{- if .Values.restoreFrom }}{{ fail "a restore needs an empty PostgreSQL; set fleet.catalog_url" }}{{ end }}
   {{- $_ := set $topology "catalog_url" "jdbc:sqlite:/var/lib/flotilla/catalog.db" }}
 {{- end }}
 {{- if .Values.httpsSecret }}

@@ -1,4 +1,4 @@
-# An idle pod for `kubectl exec`, with the command line and the admin token.
+# An idle pod for `kubectl exec`, with the command line, the admin token and the way to the backup.
 apiVersion: apps/v1
 kind: Deployment
 metadata:
@@ -14,6 +14,7 @@ spec:
         app.kubernetes.io/component: admin
     spec:
       {{- include "flotilla.pod" . | nindent 6 }}
+      serviceAccountName: {{ .Release.Name }}
       automountServiceAccountToken: false
       terminationGracePeriodSeconds: 1
       nodeSelector: {{ toJson .Values.nodeSelector }}
@@ -30,5 +31,5 @@ spec:
           secret:
             secretName: {{ .Release.Name }}-fleet
             defaultMode: 288 # 0440
-            items: [{key: cluster.json, path: cluster.json}, {key: ca.crt, path: ca.crt}]
+            items: [{key: cluster.json, path: cluster.json}, {key: fleet.json, path: fleet.json}, {key: ca.crt, path: ca.crt}]
         {{- include "flotilla.operatorVolumes" $ | nindent 8 }}

@@ -5,7 +5,7 @@
 {{- $first := dict "helm.sh/hook" (printf "%s,%s" $before $after) "helm.sh/hook-weight" "-1" "helm.sh/hook-delete-policy" "before-hook-creation,hook-succeeded" }}
 apiVersion: v1
 kind: ServiceAccount
-metadata: {name: {{ $name }}, annotations: {{ toJson $first }}}
+metadata: {name: {{ $name }}, annotations: {{ merge dict $first .Values.serviceAccountAnnotations | toJson }}}
 ---
 apiVersion: rbac.authorization.k8s.io/v1
 kind: Role
@@ -46,7 +46,7 @@ spec:
       containers:
         - name: {{ $step }}
           {{- include "flotilla.container" $ | nindent 10 }}
-          args: [fleet, chart, {{ $step }}, --release={{ $.Release.Name }}{{ if eq $step "prepare" }}, /etc/flotilla/topology.json{{ end }}]
+          args: [fleet, chart, {{ $step }}, --release={{ $.Release.Name }}{{ if eq $step "prepare" }}, /etc/flotilla/topology.json{{ with $.Values.restoreFrom }}, --restore-from={{ . }}{{ end }}{{ end }}]
           env: {{- include "flotilla.operatorEnv" $ | nindent 12 }}
           {{- with $.Values.envFromSecret }}
           envFrom: [{secretRef: {name: {{ . }}}}]

@@ -1,14 +1,23 @@
 import assert from "node:assert/strict";
 import { X509Certificate } from "node:crypto";
 import { after, afterEach, it, type TestContext } from "node:test";
-import { fileURLToPath } from "node:url";
 import { LAUNCHER } from "../support/cluster.js";
 import { run } from "../support/command.js";
 import { eventually, sleep } from "../support/wait.js";
-import { create, createVolumes, helm, importImage, kubectl, NAMESPACE, secret } from "./cluster.js";
+import {
+  CHART,
+  create,
+  createNamespace,
+  createVolumes,
+  helm,
+  importImage,
+  kubectl,
+  NAMESPACE,
+  report,
+  secret,
+} from "./cluster.js";
 import { CheckedWrites, Service } from "./service.js";
 
-const CHART = fileURLToPath(new URL("../../../deploy/helm", import.meta.url));
 const LONGEST_WAIT_MS = 2_000;
 const DATABASES = 12;
 
@@ -20,11 +29,7 @@ interface Status {
 
 await importImage(process.env.FLOTILLA_IMAGE ?? "");
 await createVolumes(10);
-await create({
-  apiVersion: "v1",
-  kind: "Namespace",
-  metadata: { name: NAMESPACE, labels: { "pod-security.kubernetes.io/enforce": "restricted" } },
-});
+await createNamespace();
 
 const flotilla = (...args: string[]) =>
   kubectl("exec", "deploy/db-admin", "--", "flotilla", ...args);
@@ -69,10 +74,7 @@ let hasReported = false;
 afterEach(async () => {
   if (hasFailed && !hasReported) {
     hasReported = true;
-    console.log(await kubectl("get", "pods,events"));
-    for (const pod of (await kubectl("get", "pods", "-o", "name")).trim().split("\n")) {
-      console.log(pod, await kubectl("logs", pod, "--tail=30").catch(String));
-    }
+    await report();
   }
 });
 after(() => writes?.stop());
@@ -86,19 +88,16 @@ step(
     assert.match(await eventually(() => flotilla("status")), /Nothing is stuck/);
     await flotilla("org", "create", "acme");
 
-    const own = await secret("db-fleet");
-    const adminToken = (JSON.parse(own["cluster.json"] ?? "") as { admin_token: string })
-      .admin_token;
+    const fleet = await Service.of("db");
+    const { adminToken, manage } = fleet;
     const [host, control] = [await secret("db-a-0"), await secret("db-control-0")];
     assert.deepEqual(Object.keys(host), ["a-0.node.crt", "a-0.node.key", "ca.crt", "fleet.json"]);
     assert.ok(!JSON.stringify([host, control]).includes(adminToken));
     assert.doesNotMatch(host["fleet.json"] ?? "", /jdbc:/);
     assert.match(control["fleet.json"] ?? "", /"tokens" : \[ \]/);
 
-    service = new Service(`db.${NAMESPACE}.svc.cluster.local`, own["ca.crt"] ?? "");
+    service = fleet.service;
     status = async () => (await service.call("/admin/v1/status", adminToken)) as Status;
-    const manage = (path: string, body: object) =>
-      service.call(`/v1/organizations/acme/${path}`, adminToken, body);
     const { jwt } = (await manage("groups/default/auth/tokens", {})) as { jwt: string };
     writes = new CheckedWrites(service, jwt);
     for (let i = 0; i < DATABASES; i++) {

@@ -2,10 +2,12 @@ import { execFile } from "node:child_process";
 import { createHash } from "node:crypto";
 import { mkdir, writeFile } from "node:fs/promises";
 import { join } from "node:path";
+import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
 
 export const NAMESPACE = "data";
-const FOLDER = process.env.CLUSTER_FOLDER ?? "";
+export const CHART = fileURLToPath(new URL("../../../deploy/helm", import.meta.url));
+export const FOLDER = process.env.CLUSTER_FOLDER ?? "";
 
 async function output(program: string, args: string[], input = ""): Promise<string> {
   const running = promisify(execFile)(program, args, { maxBuffer: 1 << 26 });
@@ -36,10 +38,26 @@ export async function secret(name: string): Promise<Record<string, string>> {
   return Object.fromEntries(Object.entries(data).map(([file, text]) => [file, atob(text)]));
 }
 
+export async function createNamespace(): Promise<void> {
+  const labels = { "pod-security.kubernetes.io/enforce": "restricted" };
+  await create({ apiVersion: "v1", kind: "Namespace", metadata: { name: NAMESPACE, labels } });
+}
+
+/** Prints what may explain a failure. */
+export async function report(): Promise<void> {
+  console.log(await kubectl("get", "pods,events"));
+  for (const pod of (await kubectl("get", "pods", "-o", "name")).trim().split("\n")) {
+    console.log(pod, await kubectl("logs", pod, "--tail=30").catch(String));
+  }
+}
+
+let volumes = 0;
+
 /** Volumes that any claim may take, since this cluster has no provisioner. */
 export async function createVolumes(count: number): Promise<void> {
   const items = [];
-  for (let i = 0; i < count; i++) {
+  while (items.length < count) {
+    const i = volumes++;
     const path = join(FOLDER, "volumes", `volume-${i}`);
     await mkdir(path, { recursive: true });
     const here = { key: "kubernetes.io/hostname", operator: "Exists" };
@@ -64,7 +82,7 @@ export async function folderOfClaim(claim: string): Promise<string> {
 }
 
 /** Also imports it as `localhost/pause:1`, which only sleeps: each pod needs such a container. */
-export async function importImage(archive: string): Promise<void> {
+export async function importImage(archive: string, tag?: string): Promise<void> {
   const importing = (file: string) => output("ctr", ["-n", "k8s.io", "images", "import", file]);
   const read = async (file: string) =>
     JSON.parse(await output("tar", ["-xOf", archive, file])) as Record<string, unknown>;
@@ -80,7 +98,13 @@ export async function importImage(archive: string): Promise<void> {
   await importing(archive);
 
   await mkdir(join(folder, "blobs/sha256"), { recursive: true });
-  const [listed] = (await read("index.json")).manifests as unknown[];
+  const [listed] = (await read("index.json")).manifests as {
+    annotations: Record<string, string>;
+  }[];
+  if (tag) {
+    const name = listed?.annotations["io.containerd.image.name"] ?? "";
+    await output("ctr", ["-n", "k8s.io", "images", "tag", name, tag]);
+  }
   const manifest = await read(blobOf(listed));
   const sleeping = { Entrypoint: ["/usr/bin/sleep", "infinity"] };
   const config = await store(manifest.config, {

@@ -7,6 +7,7 @@ import { Agent, request } from "node:https";
 import { text } from "node:stream/consumers";
 import { connect } from "node:tls";
 import { sleep } from "../support/wait.js";
+import { NAMESPACE, secret } from "./cluster.js";
 
 const PORT = 8443;
 
@@ -21,6 +22,17 @@ export class Service {
   ) {
     this.dns.setServers([process.env.CLUSTER_DNS ?? ""]);
     this.agent = new Agent({ ca, servername: name, keepAlive: true });
+  }
+
+  /** That of a release, with the calls about its organization `acme`. */
+  static async of(release: string) {
+    const own = await secret(`${release}-fleet`);
+    const service = new Service(`${release}.${NAMESPACE}.svc.cluster.local`, own["ca.crt"] ?? "");
+    const adminToken = (JSON.parse(own["cluster.json"] ?? "") as { admin_token: string })
+      .admin_token;
+    const manage = (path: string, body: object) =>
+      service.call(`/v1/organizations/acme/${path}`, adminToken, body);
+    return { service, adminToken, manage };
   }
 
   /** It fails while no pod is ready. */
@@ -74,12 +86,12 @@ export class CheckedWrites {
   }
 
   /** Asserts that no write has failed or is lost. Gives the longest wait since the last check. */
-  async check(): Promise<number> {
+  async check(service = this.service): Promise<number> {
     assert.deepEqual(this.failures.splice(0), []);
     for (const [database, ids] of this.confirmed) {
       const expected = [...ids];
       assert.ok(expected.length > 0);
-      const stored = new Set(await this.column(database, "SELECT id FROM log"));
+      const stored = new Set(await this.column(database, "SELECT id FROM log", service));
       assert.deepEqual(
         expected.filter((id) => !stored.has(id)),
         [],
@@ -112,8 +124,8 @@ export class CheckedWrites {
     }
   }
 
-  private async column(database: string, sql: string): Promise<unknown[]> {
-    const { result } = (await this.service.call(`/db/acme/${database}/v1/execute`, this.token, {
+  private async column(database: string, sql: string, service = this.service): Promise<unknown[]> {
+    const { result } = (await service.call(`/db/acme/${database}/v1/execute`, this.token, {
       stmt: { sql },
     })) as { result: { rows: { value: unknown }[][] } };
     return result.rows.map((row) => row[0]?.value);

@@ -13,7 +13,12 @@ import dev.flotilla.client.Reply;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import java.io.IOException;
+import dev.flotilla.cli.restore.ShardRestores;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import dev.flotilla.storage.FileChecks;
+import dev.flotilla.storage.PrivateFiles;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +34,9 @@ import picocli.CommandLine.Parameters;
 final class ChartCommand {
   private static final Duration POLL = Duration.ofMillis(500);
 
+  /** In the operator's folder, while a restored fleet's shards have yet to be loaded. */
+  private static final String RESTORING = "restoring-shards";
+
   /** Gives what is still awaited, if anything. */
   private interface Progress {
     Optional<String> make() throws IOException, InterruptedException;
@@ -39,9 +47,14 @@ final class ChartCommand {
       @Parameters(paramLabel = "TOPOLOGY", description = "A JSON file of nodes and settings.")
           Path topology,
       @Option(names = "--release", required = true, description = "Helm's release.") String release,
+      @Option(names = "--restore-from", description = "The Secret of a lost fleet.")
+          @Nullable String lostSecret,
       @Mixin Target target)
       throws IOException, InterruptedException {
     FleetSecrets secrets = load(release, target);
+    if (lostSecret != null) {
+      restoreCatalog(lostSecret, topology, secrets);
+    }
     FleetFile earlier = secrets.folder().read();
     FleetFile wanted = FleetFolder.revise(earlier, topology);
     FleetFile fleet = earlier == null ? wanted : withLeavers(wanted, earlier);
@@ -73,6 +86,9 @@ final class ChartCommand {
       throws IOException, InterruptedException {
     FleetSecrets secrets = load(release, target);
     KubernetesApi api = secrets.api();
+    if (FileChecks.exists(target.dir().resolve(RESTORING))) {
+      restoreShards(secrets, target);
+    }
     String selector = "app.kubernetes.io/instance=" + release + "," + Rollout.NODE_LABEL;
     await(() ->
         switch (Rollout.next(
@@ -95,6 +111,43 @@ final class ChartCommand {
               .findFirst()
               .map(name -> name + " is stopping"));
       forget(leavers, fleet, secrets, target);
+    }
+  }
+
+  /** It does nothing once the release has a fleet of its own, so the value may stay set. */
+  private static void restoreCatalog(String lostSecret, Path topology, FleetSecrets secrets)
+      throws IOException, InterruptedException {
+    FleetFolder from = new FleetFolder(Files.createTempDirectory("lost"));
+    secrets.copy(lostSecret, from);
+    FleetFile lost = from.read();
+    FleetFile own = secrets.folder().read();
+    if (own != null) {
+      checkArgument(
+          lost == null || !lost.id().equals(own.id()),
+          "%s is this release's own fleet; delete its Secrets and claims, or restore it under another name",
+          lostSecret);
+      return;
+    }
+    checkArgument(lost != null, "the Secret %s has no %s", lostSecret, FleetFile.NAME);
+    secrets.folder().restore(topology, from.dir());
+    PrivateFiles.write(secrets.folder().dir().resolve(RESTORING), new byte[0]);
+  }
+
+  private static void restoreShards(FleetSecrets secrets, Target target)
+      throws IOException, InterruptedException {
+    FleetFile fleet = requireNonNull(secrets.folder().read());
+    await(() ->
+        status(target).hasNonNull("sequencer")
+            ? Optional.empty()
+            : Optional.of("the nodes are starting"));
+    try {
+      ShardRestores restores =
+          new ShardRestores(target.admin(), target.dir(), /* acceptOlder= */ false);
+      restores.restoreAll();
+      restores.recoverDeleted();
+      Files.delete(target.dir().resolve(RESTORING));
+    } finally {
+      secrets.saveOwn(fleet); // With the databases that have been recovered.
     }
   }
 

@@ -84,30 +84,7 @@ public final class FleetCommand {
               description = "A new folder, for the new fleet.")
           Path dir)
       throws IOException {
-    FleetFolder folder = new FleetFolder(dir);
-    FleetFile fleet = folder.read();
-    FleetFile planned = fleet == null ? FleetFolder.revise(null, topology) : fleet;
-    String control = planned.topology().with(Role.CONTROL).getFirst().name();
-    Path controlFolder = dir.resolve("nodes").resolve(control);
-    if (fleet == null) {
-      FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
-      fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
-      DeleteRecovery.planForFleet(lost, from, dir);
-    } else {
-      // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
-      checkArgument(
-          fleet.restoredFrom() != null && FleetRestore.isUnfinished(controlFolder),
-          "%s already holds a fleet",
-          dir);
-      checkArgument(
-          FleetFolder.revise(fleet, topology).nodes().equals(fleet.nodes()),
-          "the restore in %s began with other nodes; finish it with those, and then apply the"
-              + " change",
-          dir);
-    }
-    folder.write(fleet);
-    FleetRestore.finish(controlFolder);
-    announce(fleet, dir);
+    announce(new FleetFolder(dir).restore(topology, from), dir);
     System.out.printf(
         "And then: SSL_CERT_FILE=%s/ca.crt flotilla shard restore --accept-data-loss --dir %1$s%n",
         dir);

@@ -10,6 +10,9 @@ import dev.flotilla.node.NodeEntry;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
+import dev.flotilla.cli.restore.FleetRestore;
+import dev.flotilla.cli.restore.DeleteRecovery;
+import dev.flotilla.node.EmbeddedCatalog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,6 +67,33 @@ public record FleetFolder(Path dir) {
     // The time keeps it above the revision of an attempt that reached the fleet but not the folder.
     long next = earlier == null ? 0 : earlier.revision() + 1;
     return fleet.with("revision", Math.max(next, System.currentTimeMillis()));
+  }
+
+  /** Writes a fleet that goes on from the backup of the one whose folder is {@code from}. */
+  FleetFile restore(Path topology, Path from) throws IOException {
+    FleetFile fleet = read();
+    FleetFile planned = fleet == null ? revise(null, topology) : fleet;
+    String control = planned.topology().with(Role.CONTROL).getFirst().name();
+    Path controlFolder = dir.resolve("nodes").resolve(control);
+    if (fleet == null) {
+      FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
+      fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
+      DeleteRecovery.planForFleet(lost, from, dir);
+    } else {
+      // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
+      checkArgument(
+          fleet.restoredFrom() != null && FleetRestore.isUnfinished(controlFolder),
+          "%s already holds a fleet",
+          dir);
+      checkArgument(
+          revise(fleet, topology).nodes().equals(fleet.nodes()),
+          "the restore in %s began with other nodes; finish it with those, and then apply the"
+              + " change",
+          dir);
+    }
+    write(fleet);
+    FleetRestore.finish(controlFolder);
+    return fleet;
   }
 
   /** Writes the fleet's secrets, and then every node's folder, with a fresh certificate. */

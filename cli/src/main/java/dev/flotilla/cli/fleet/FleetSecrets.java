@@ -27,9 +27,13 @@ record FleetSecrets(KubernetesApi api, String release, FleetFolder folder) {
 
   /** Fills the folder, but for its nodes' folders. It stays empty if there is no fleet yet. */
   void load() throws IOException, InterruptedException {
-    Path dir = PrivateFiles.createFolder(folder.dir());
+    copy(release + "-fleet", folder);
+  }
+
+  void copy(String secret, FleetFolder to) throws IOException, InterruptedException {
+    Path dir = PrivateFiles.createFolder(to.dir());
     for (Map.Entry<String, JsonNode> file :
-        api.get(Kind.SECRET, release + "-fleet").path("data").properties()) {
+        api.get(Kind.SECRET, secret).path("data").properties()) {
       PrivateFiles.write(dir.resolve(file.getKey()), file.getValue().binaryValue());
     }
   }
