@@ -492,3 +492,9 @@ A third tester, who wrote none of them, read these changes.
 | `SimulationTest.aSeedReplaysExactly` | **Weaker for one seed.** Since writes run as drafts, seed 107 meets the open bug "A lone host". It still runs under the same judge, but is expected to fail for want of the centre. Seed 112 has joined those that must pass. |
 
 A tester read the changes of `TrackedTransactionsTest`, `OverrideTest`, `ConfirmationTest` and `PlantedBug`, and found them as strict. `aStopCutsNoRequestShort` is weaker, though a new test covers its point, and so is seed 107.
+
+## Go's pool
+
+| Test | Change |
+|---|---|
+| `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | Its keyed request is now `INSERT; COMMIT`, with every assertion kept. After a lone `COMMIT` other statements now run, on purpose, and `aKeyedCommitInDoubtCanBeRepeatedOrLeftBehind` holds that. |

@@ -49,7 +49,21 @@ I had assumed that a job goes on after Helm's timeout. Helm deletes its role the
 
 A frozen host that woke beside its successor was named by all three peers in each of five statuses, and the checker passed. Two processes of one name are told apart by a number in the handshake. Their addresses would not do: a peer behind NAT has several.
 
+## The drill
+
+`bin/test drill` tries what the stage leaves out, and takes 280 s on three busy cores. The whole suite does not run it.
+
+| Step | Seen |
+|---|---|
+| Another image and a rollback, under checked writes, with a backup in MinIO | No write failed or was lost. The longest took 1,143 and 1,005 ms, and in a second run 209 and 312. Both images were builds of 0.6.0, since 0.5.0 has none. |
+| `backup restore` and `backup verify` | They need `fleet.json`, which the admin pod lacked. It now has that, and the nodes' service account. |
+| A lost fleet | It had no way into the chart: `fleet restore` wants a topology that only the chart's template knows. The jobs now do both steps, given `restoreFrom`. Every confirmed write came back. |
+| Zones, and sites on separate machines | The real scheduler placed four hosts rightly on three machines that have no kubelet. |
+
+A restore needs PostgreSQL. The embedded store would have to reach the control node in its Secret, which holds 1 MiB.
+
 ## Not tested
 
-The test's cluster has one machine, no cgroups, no kube-proxy and no CSI driver. So zones, the rule that keeps sites apart, enforced limits, a load-balanced Service and the enforcement of `ReadWriteOncePod` have never run. Nor have a push to a registry, `docker load`, or a restore of a lost fleet into the chart.
+The test's cluster has one machine, no cgroups, no kube-proxy and no CSI driver. The machine's cgroups are not ours to change, so enforced limits have never run; only the launcher's reading of a limit has.
+Nor have a load-balanced Service, the enforcement of `ReadWriteOncePod`, a finalize under the chart, a push to a registry or `docker load`.
 A pod still reads as short of CPU when its machine's other pods are busy, since `CpuShare` reads the whole machine. That only moves leaders, and only while queries wait.

@@ -18,12 +18,19 @@ A study put real nginx, HAProxy and PgBouncer around a fleet, and ran Turso's dr
 ## Mismatches that stay
 
 - The condition `error` for a skipped step, and `store_sql` of an id in use. Hrana 3 and Turso's newer protocol contradict each other at the same URL, and no driver sends either. A change would run a step that a program written for Hrana expects to be skipped.
-- An infinity stays `1e999`. A `null` would be a wrong answer.
+- An infinity stays `1e999`. A `null` would be a wrong answer, and JSON has nothing else that Go's driver takes for one. It gives an error, and `CAST(x AS TEXT)` reads it.
 - `Date` is sent only for `GET`, the one method whose answers a cache may keep. A query's answer is spared its 37 bytes.
 - Databases have no `primaryRegion`, and usage no `bytes_synced`. A database's leader moves, and syncs are counted as egress.
 
 ## A `COMMIT` that the host fails
 
 My first fix covered only the edge's own refusals, which is what the script tried. A host also loses a transaction at its `COMMIT`, for `block_writes` or a storage limit, and then waits for a `ROLLBACK`.
-Ending it in `Runner` would have left the JavaScript driver's `ROLLBACK` with a stream that knows of no transaction. So the edge takes that answer for a refusal of its own, and closes the stream.
-It does not for `SQLITE_BUSY` or a deferred constraint, where SQLite keeps the transaction, nor for a stream with temporary tables or settings. There Go's pool still keeps a connection that needs a `ROLLBACK`.
+Ending it in `Runner` would have left the JavaScript driver's `ROLLBACK` with a stream that knows of no transaction. So the edge takes that answer for a refusal of its own, and at first closed the stream.
+It does not for `SQLITE_BUSY` or a deferred constraint, where SQLite keeps the transaction.
+
+Closing left two cases open, in which Go's pool still kept a connection that needed a `ROLLBACK`.
+
+| Case | Fix | Not chosen |
+|---|---|---|
+| The stream has temporary tables or a setting | The edge sends the `ROLLBACK` itself, for every stream, and the client goes on with the baton that this gives. | Closing that stream too, which would cost JavaScript's clients what they keep today. |
+| A keyed `COMMIT` has an unknown outcome | The mark of a failed `COMMIT` moved to the end of the baton's marks, so the baton can also name the request. The stream is closed once the client sends anything but the repeat. | Calling it out of reach, though the driver itself sends no key. A wrapped transport or a proxy can. |

@@ -101,7 +101,7 @@ it("a fleet changes its image, and comes back from its backup", async (test) => 
 
     await flotilla("db", "backup", "restore", "shop-0", "again", "--org=acme");
     const count = (name: string) =>
-      flotilla("db", "sql", name, "--org=acme", "SELECT count(*) FROM log");
+      flotilla("db", "shell", name, "--org=acme", "SELECT count(*) FROM log");
     assert.equal(await count("again"), await count("shop-0"));
     await flotilla("db", "backup", "verify");
     await eventually(async () => {

@@ -9,21 +9,21 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.flotilla.cli.fleet.KubernetesApi.Kind;
 import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.restore.ShardRestores;
 import dev.flotilla.client.Reply;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
-import java.io.IOException;
-import dev.flotilla.cli.restore.ShardRestores;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -124,7 +124,8 @@ final class ChartCommand {
     if (own != null) {
       checkArgument(
           lost == null || !lost.id().equals(own.id()),
-          "%s is this release's own fleet; delete its Secrets and claims, or restore it under another name",
+          "%s is this release's own fleet; delete its Secrets and claims, or restore it under"
+              + " another name",
           lostSecret);
       return;
     }

@@ -2,17 +2,17 @@ package dev.flotilla.cli.fleet;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.flotilla.cli.restore.DeleteRecovery;
+import dev.flotilla.cli.restore.FleetRestore;
 import dev.flotilla.client.ClusterFile;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.node.Authority;
+import dev.flotilla.node.EmbeddedCatalog;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.node.NodeEntry;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
-import dev.flotilla.cli.restore.FleetRestore;
-import dev.flotilla.cli.restore.DeleteRecovery;
-import dev.flotilla.node.EmbeddedCatalog;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
