@@ -14,7 +14,6 @@ import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.operation.OperationCache;
 import dev.flotilla.edge.operation.SignIns;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.node.cpu.HomeCore;
 import dev.flotilla.node.keys.KeyFetcher;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.netty.NettyLoop;
@@ -68,7 +67,9 @@ final class ClientLoops {
               transfers);
       servers.put(loops.get(i), new HttpServer(clientLoop.context(), service, connectionLimit));
     }
-    loops.stream().filter(loop -> !loop.equals(own)).forEach(HomeCore::keep);
+    if (count > 1) {
+      HttpServer.balance(servers);
+    }
     this.acceptor = loops.getFirst();
   }
 

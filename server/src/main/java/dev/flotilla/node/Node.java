@@ -31,7 +31,6 @@ import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.node.cpu.CpuShare;
-import dev.flotilla.node.cpu.HomeCore;
 import dev.flotilla.node.cpu.Niceness;
 import dev.flotilla.node.cpu.SqlWorkers;
 import dev.flotilla.object.port.ObjectMemory;
@@ -242,7 +241,6 @@ public final class Node {
   /** Watches the process, and tells operators of it. */
   private void attend(Roles roles) throws IOException {
     MemoryCeilings.publish(fleet, metrics);
-    HomeCore.keepNodeLoop(loop);
     roles.replicas().ifPresent(this::measureCpuFor);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor =

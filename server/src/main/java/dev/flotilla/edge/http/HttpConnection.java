@@ -8,6 +8,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.netty.DirectSocket;
+import dev.flotilla.runtime.netty.LoopBalance;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -47,7 +48,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     REFUSING,
     /** A shortcut has its request, or the client has yet to take that one's answer. */
     SHORTCUT,
-    EXCHANGE
+    EXCHANGE,
+    /** The channel has gone to another loop, and has another object there. */
+    MOVED
   }
 
   final HangUpCheck hangUpCheck =
@@ -62,6 +65,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
           return completedFuture(null).thenComposeAsync(_ -> checkIfOwed(), server.loop());
         }
       };
+
+  final LoopBalance.Member member = new LoopBalance.Member();
 
   private final HttpServer server;
   private final Channel channel;
@@ -84,21 +89,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private volatile boolean inputEnded;
   private @Nullable HangUpProbe probe;
 
+  /** If it has come from another loop: when, and up to when that one had read it. */
+  private record Arrival(long nanos, long readUpToNanos) {}
+
+  private @Nullable Arrival arrival;
   private boolean resetOnClose;
   private boolean endless;
   private Occupant occupant = this;
 
-  HttpConnection(HttpServer server, Channel channel, boolean admitted) {
+  HttpConnection(HttpServer server, Channel channel, boolean admitted, Patience patience) {
     this.server = server;
     this.channel = channel;
     this.plain = DirectSocket.of(channel);
     this.admitted = admitted;
-    this.patience = new Patience(server.loop());
+    this.patience = patience;
     this.shortExchange = new ShortExchange(server, this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     if (plain != null) {
       plain.readFor(this, HttpServer.READS_PER_TURN);
     }
+  }
+
+  static HttpConnection afterMove(
+      HttpServer server, Channel channel, Patience patience, long readUpToNanos) {
+    HttpConnection moved = new HttpConnection(server, channel, /* admitted= */ true, patience);
+    moved.arrival = new Arrival(server.loop().nanoTime(), readUpToNanos);
+    return moved;
   }
 
   @Override
@@ -174,7 +190,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   }
 
   private boolean speaksHttp() {
-    return occupant == this;
+    return occupant == this && state != State.MOVED;
   }
 
   /** This, or what has taken the channel over. */
@@ -191,10 +207,32 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** The current request has been read and answered in full. */
   void onFinished() {
+    boolean wasShortcut = state == State.SHORTCUT;
     state = State.IDLE;
     current = null;
     patience.awaitRequest();
     resume();
+    if (wasShortcut && isAtRest()) {
+      server.onMovable(this);
+    }
+  }
+
+  private boolean isAtRest() {
+    return !consuming
+        && !hasMoreInput()
+        && !readingPaused
+        && !resetOnClose
+        && probe == null
+        && channel.isOpen();
+  }
+
+  /** Leaves the channel, which must be at rest. */
+  void leave() {
+    state = State.MOVED;
+    channel.pipeline().remove(this);
+    if (plain != null) {
+      plain.stopReading();
+    }
   }
 
   /**
@@ -223,7 +261,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** The request that has just been read had not reached this machine whole before this time. */
   long earliestArrivalNanos() {
-    return hasBacklog() ? backlogSinceNanos : server.pulse().readUpToNanos();
+    return hasBacklog() ? backlogSinceNanos : readUpToNanos();
+  }
+
+  private long readUpToNanos() {
+    long byThisLoop = server.pulse().readUpToNanos();
+    return arrival != null && byThisLoop - arrival.nanos <= 0 ? arrival.readUpToNanos : byThisLoop;
   }
 
   /** Keeps the probe's few bytes for the caller: the end of input no longer sets it off. */
@@ -474,7 +517,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private void pauseReading(boolean paused) {
     if (readingPaused != paused) {
       readingPaused = paused;
-      backlogSinceNanos = server.pulse().readUpToNanos();
+      backlogSinceNanos = readUpToNanos();
       channel.config().setAutoRead(!paused);
     }
   }

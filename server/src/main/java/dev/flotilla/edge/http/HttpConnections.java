@@ -1,15 +1,18 @@
 package dev.flotilla.edge.http;
 
 import static java.util.Comparator.comparingLong;
+import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.micrometer.core.instrument.Counter;
+import io.netty.channel.ChannelFutureListener;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -31,7 +34,10 @@ final class HttpConnections {
   private final NodeContext context;
   private final Budget budget;
   private final ConnectionLimit connectionLimit;
-  private final Set<HttpConnection> connections = new LinkedHashSet<>();
+
+  /** Each with what removes it as it closes. */
+  private final Map<HttpConnection, ChannelFutureListener> connections = new LinkedHashMap<>();
+
   private final Counter dismissed;
   private long nextBatchNanos;
 
@@ -65,24 +71,25 @@ final class HttpConnections {
   }
 
   void add(HttpConnection connection) {
-    connections.add(connection);
+    ChannelFutureListener onClosed = _ -> remove(connection);
+    connections.put(connection, onClosed);
     connectionLimit.add(1);
-    connection
-        .channel()
-        .closeFuture()
-        .addListener(_ -> {
-          connections.remove(connection);
-          connectionLimit.add(-1);
-        });
+    connection.channel().closeFuture().addListener(onClosed);
+  }
+
+  void remove(HttpConnection connection) {
+    ChannelFutureListener onClosed = requireNonNull(connections.remove(connection));
+    connectionLimit.add(-1);
+    connection.channel().closeFuture().removeListener(onClosed);
   }
 
   Set<HttpConnection> all() {
-    return Collections.unmodifiableSet(connections);
+    return Collections.unmodifiableSet(connections.keySet());
   }
 
   private void sweep() {
     long now = context.loop().nanoTime();
-    connections.stream()
+    connections.keySet().stream()
         .filter(it -> it.patience().isOverdue(now))
         .toList()
         .forEach(HttpConnection::timeOut);
@@ -100,7 +107,7 @@ final class HttpConnections {
   /** Longest first. */
   private List<Occupant> stalled(Predicate<Occupant> wanted) {
     long now = context.loop().nanoTime();
-    return connections.stream()
+    return connections.keySet().stream()
         .map(HttpConnection::occupant)
         .filter(it -> it.stalledNanos(now) >= STALLED_NANOS && wanted.test(it))
         .sorted(comparingLong(it -> -it.stalledNanos(now)))

@@ -1,11 +1,16 @@
 package dev.flotilla.edge.http;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.RefusalQueue;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.netty.LoopBalance;
+import dev.flotilla.runtime.netty.NettyLoop;
+import dev.flotilla.runtime.netty.Transit;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
@@ -14,8 +19,10 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
 public final class HttpServer {
@@ -44,6 +51,7 @@ public final class HttpServer {
   private final HttpConnections connections;
   private final ConnectionLimit connectionLimit;
   private final IntObjectMap<Counter> responses = new IntObjectHashMap<>();
+  private final Counter moves;
 
   // What the connections take turns to use, so that it stays in the processor's cache.
   private final ResponseOutbox outbox;
@@ -53,6 +61,8 @@ public final class HttpServer {
   private final Buffer body = new Buffer();
   private final Buffer responseHead = new Buffer();
 
+  private Map<NettyLoop, HttpServer> siblings = Map.of();
+  private @Nullable LoopBalance<NettyLoop> balance;
   private boolean stopping;
 
   public HttpServer(NodeContext context, Service service, ConnectionLimit connectionLimit) {
@@ -62,9 +72,18 @@ public final class HttpServer {
     this.service = service;
     this.pulse = new Pulse(context.loop());
     this.log = new RequestLog(context);
-
+    this.moves = context.metrics().counter("flotilla.edge.connections.moved");
     this.connectionLimit = connectionLimit;
     this.connections = new HttpConnections(context, service.budget(), connectionLimit);
+  }
+
+  /** Lets an edge's servers pass connections to one another. Call it before they serve any. */
+  public static void balance(Map<NettyLoop, HttpServer> servers) {
+    List<NettyLoop> loops = List.copyOf(servers.keySet());
+    servers.forEach((loop, server) -> {
+      server.siblings = servers;
+      server.balance = new LoopBalance<>(loop, loops, NettyLoop::idleNanos, loop.nanoTime());
+    });
   }
 
   /** Speaks HTTP on a channel that runs on the loop. */
@@ -74,16 +93,42 @@ public final class HttpServer {
       channel.close();
       return;
     }
+    add(new HttpConnection(this, channel, admitted, new Patience(loop())));
+  }
+
+  private void add(HttpConnection connection) {
+    Channel channel = connection.channel();
     if (channel instanceof EpollSocketChannel) {
       pulse.start();
     }
-    HttpConnection connection = new HttpConnection(this, channel, admitted);
     connections.add(connection);
     channel
         .config()
         .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
         .maxMessagesPerRead(READS_PER_TURN);
     channel.pipeline().addLast(connection);
+  }
+
+  /** The connection has been answered and holds nothing, so another loop could take it. */
+  void onMovable(HttpConnection connection) {
+    if (balance == null || stopping) {
+      return;
+    }
+    Patience patience = connection.patience();
+    NettyLoop target = balance.onAnswered(connection.member, patience.requestAwaitedNanos());
+    if (target == null) {
+      return;
+    }
+    HttpServer next = requireNonNull(siblings.get(target));
+    Channel channel = connection.channel();
+    long readUpToNanos = connection.earliestArrivalNanos();
+    connections.remove(connection);
+    connection.leave();
+    moves.increment();
+    Transit.move(
+        channel,
+        target,
+        () -> next.add(HttpConnection.afterMove(next, channel, patience, readUpToNanos)));
   }
 
   /**

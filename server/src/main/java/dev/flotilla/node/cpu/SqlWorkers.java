@@ -290,7 +290,6 @@ public final class SqlWorkers implements TurnRunners {
     }
 
     private void work() {
-      HomeCore.leave();
       SELF.set(this);
       Niceness own = new Niceness();
       for (Queued next; (next = take(own)) != null; ) {

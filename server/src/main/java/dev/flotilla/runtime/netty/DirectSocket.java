@@ -58,11 +58,13 @@ public final class DirectSocket implements EpollIoHandle {
   private final Common common = OF_THREAD.get();
   private final EpollIoHandle channel;
   private final Socket socket;
+  private final IdleTime idle;
   private @Nullable Receiver receiver;
   private int readsPerTurn;
   private boolean wantsInput;
 
-  DirectSocket(EpollIoHandle channel) {
+  DirectSocket(EpollIoHandle channel, IdleTime idle) {
+    this.idle = idle;
     this.channel = channel;
     this.socket = (Socket) channel.fd();
   }
@@ -103,6 +105,7 @@ public final class DirectSocket implements EpollIoHandle {
 
   @Override
   public void handle(IoRegistration registration, IoEvent event) {
+    idle.end();
     Receiver direct = receiver;
     if (direct == null || ((EpollIoEvent) event).ops().value() != EpollIoOps.EPOLLIN.value()) {
       channel.handle(registration, event);

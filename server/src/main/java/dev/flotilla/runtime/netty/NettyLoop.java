@@ -57,6 +57,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** Tests of real processes turn it on. As a constant, it costs a compiled query nothing. */
   private static final boolean CHECKS_OWNER = Boolean.getBoolean("flotilla.checkOwners");
 
+  private final IdleTime idle = new IdleTime();
   private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
 
@@ -69,12 +70,17 @@ public final class NettyLoop implements Loop, AutoCloseable {
     this.eventLoop =
         new BalancedEventLoop(
             task -> new FastThreadLocalThread(null, task, name, SqlThread.STACK_BYTES),
-            WatchedSockets.newFactory());
+            WatchedSockets.newFactory(idle));
     this.halt = halt;
   }
 
   public EventLoop group() {
     return eventLoop;
+  }
+
+  /** How long it has had nothing to do, in all. Any thread may ask. */
+  public long idleNanos() {
+    return idle.nanos();
   }
 
   /** Accepts connections on this loop, under {@code tls} unless it is null. */

@@ -15,14 +15,14 @@ import io.netty.channel.epoll.EpollIoOps;
  * set. Netty 4.2.21 removes one that waits for nothing, as a half-closed one does, and never adds
  * it again. So a write that then fills the socket fails, where it should wait for room.
  */
-record WatchedSockets(IoHandler epoll) implements IoHandler {
-  static IoHandlerFactory newFactory() {
-    return executor -> new WatchedSockets(EpollIoHandler.newFactory().newHandler(executor));
+record WatchedSockets(IoHandler epoll, IdleTime idle) implements IoHandler {
+  static IoHandlerFactory newFactory(IdleTime idle) {
+    return executor -> new WatchedSockets(EpollIoHandler.newFactory().newHandler(executor), idle);
   }
 
   @Override
   public IoRegistration register(IoHandle handle) throws Exception {
-    DirectSocket socket = new DirectSocket((EpollIoHandle) handle);
+    DirectSocket socket = new DirectSocket((EpollIoHandle) handle, idle);
     return new Registration(epoll.register(socket), socket);
   }
 
@@ -33,7 +33,12 @@ record WatchedSockets(IoHandler epoll) implements IoHandler {
 
   @Override
   public int run(IoHandlerContext context) {
-    return epoll.run(context);
+    if (context.canBlock()) {
+      idle.begin();
+    }
+    int handled = epoll.run(context);
+    idle.end();
+    return handled;
   }
 
   @Override

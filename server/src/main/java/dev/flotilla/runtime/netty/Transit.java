@@ -1,0 +1,84 @@
+package dev.flotilla.runtime.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.util.ReferenceCountUtil;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Takes a channel to another loop. Its old loop may read it once more before it lets go, so this is
+ * its last handler meanwhile, and keeps what comes for the next one.
+ */
+public final class Transit extends ChannelInboundHandlerAdapter {
+  private record Event(Object value, boolean isRead) {}
+
+  private final List<Event> kept = new ArrayList<>(0);
+
+  private Transit() {}
+
+  /**
+   * Call it on the channel's loop, once its last handler has been removed.
+   *
+   * @param onArrived adds the next one, on {@code target}. It does not run if the channel closes.
+   */
+  public static void move(Channel channel, NettyLoop target, Runnable onArrived) {
+    Transit transit = new Transit();
+    channel.pipeline().addLast(transit);
+    channel
+        .deregister()
+        .addListener(_ -> {
+          if (channel.isOpen()) {
+            target.execute(() -> transit.register(channel, target, onArrived));
+          } else {
+            transit.discard();
+          }
+        });
+  }
+
+  private void register(Channel channel, NettyLoop target, Runnable onArrived) {
+    target
+        .group()
+        .register(channel)
+        .addListener(outcome ->
+            target.runOrHalt(() -> {
+              if (outcome.isSuccess() && channel.isOpen()) {
+                onArrived.run();
+                passOn(channel.pipeline().context(this));
+              } else {
+                discard();
+              }
+            }));
+  }
+
+  private void passOn(ChannelHandlerContext context) {
+    for (Event event : kept) {
+      if (event.isRead) {
+        context.fireChannelRead(event.value);
+      } else {
+        context.fireUserEventTriggered(event.value);
+      }
+    }
+    context.pipeline().remove(this);
+  }
+
+  private void discard() {
+    kept.forEach(event -> ReferenceCountUtil.release(event.value));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    kept.add(new Event(bytes, /* isRead= */ true));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    kept.add(new Event(event, /* isRead= */ false));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    context.close();
+  }
+}
