@@ -6,6 +6,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -254,11 +256,27 @@ final class Endpoint implements Network {
     };
   }
 
-  /** As in the real handshake, each of two nodes must know the other as one of the fleet. */
+  /**
+   * As in the real handshake, each of two nodes must know the other as one of the fleet, and a
+   * caller shows its published record. Here that lets only its later messages in.
+   */
   private boolean mayConnect(String node, Link link) {
-    return node.equals(machine.name())
-        || (machine.context().topology().state(node) != State.REMOVED
-            && link.peer().context().topology().state(machine.name()) != State.REMOVED);
+    if (node.equals(machine.name())) {
+      return true;
+    }
+    Topology known = machine.context().topology();
+    if (known.state(node) == State.REMOVED) {
+      return false;
+    }
+    NodeContext peer = link.peer().context();
+    if (peer.topology().state(machine.name()) != State.REMOVED) {
+      return true;
+    }
+    known.records().stream()
+        .filter(it -> it.getName().equals(machine.name()) && it.getSequence() != 0)
+        .forEach(own ->
+            link.carry(Lane.REQUEST, link.peer().endpoint(), () -> peer.roster().adopt(own)));
+    return false;
   }
 
   @SuppressWarnings("unchecked") // The method's number fixes its types.
