@@ -30,7 +30,7 @@ public final class ArchivedLog {
 
   public void snapshot(long timeMillis, Part part, Manifest.Builder manifest) {
     end = new Point(Point.position(term, index), timeMillis);
-    new SnapshotParts(archive).prepare(end, 0, part).run();
+    new SnapshotParts(archive).prepare(SnapshotParts.nameOf(end, 0), part).run();
     archive.put(end, manifest.setParts(1).setTermId(termId).build());
   }
 

@@ -16,6 +16,7 @@ public final class MemoryBlobs implements BlobStore {
   private final Map<String, Long> written = new HashMap<>();
   public long nowMillis;
   public boolean isDown;
+  public int pageObjects = 1_000;
   public Runnable beforeCall = () -> {};
 
   /** The next put stores its object, and fails all the same. */
@@ -54,6 +55,12 @@ public final class MemoryBlobs implements BlobStore {
                 it.getKey().substring(folder.length() + 1),
                 it.getValue().length,
                 written.getOrDefault(it.getKey(), 0L)));
+  }
+
+  @Override
+  public Page listPage(String folder, String after) {
+    List<Listed> rest = list(folder, after).limit(pageObjects + 1L).toList();
+    return new Page(rest.stream().limit(pageObjects).toList(), rest.size() <= pageObjects);
   }
 
   @Override

@@ -107,6 +107,11 @@ public final class SimBucket {
     }
 
     @Override
+    public Page listPage(String folder, String after) {
+      return request(() -> objects.listPage(folder, after));
+    }
+
+    @Override
     public void delete(String folder, List<String> names) {
       for (String name : names) {
         change(() -> {

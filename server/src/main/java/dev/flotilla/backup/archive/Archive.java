@@ -104,7 +104,8 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
 
   /** Whether every part of a snapshot is there. It reads none. */
   public boolean isWhole(Point snapshot) {
-    return new SnapshotParts(this).areAllThere(snapshot);
+    SnapshotParts parts = new SnapshotParts(this);
+    return parts.areAllThere(parts.indexOf(snapshot));
   }
 
   /** Oldest first. */

@@ -16,6 +16,8 @@ import java.util.stream.Stream;
  * writer is a random number of the host's process. See {@link BundledLog}.
  */
 public record Bundles(BlobStore place, String fleet, IntSupplier level) {
+  static final String FOLDER = "/bundles";
+
   public void put(long writer, long number, List<Section> sections) {
     Bundle bundle = Bundle.newBuilder().addAllSections(sections).build();
     new ObjectCodec(place, level).write(folder(), nameOf(writer, number), bundle);
@@ -70,7 +72,7 @@ public record Bundles(BlobStore place, String fleet, IntSupplier level) {
   }
 
   private String folder() {
-    return fleet + "/bundles";
+    return fleet + FOLDER;
   }
 
   private static String nameOf(long writer, long number) {

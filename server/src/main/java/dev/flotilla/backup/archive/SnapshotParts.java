@@ -32,7 +32,8 @@ import java.util.stream.Stream;
  * <p>A snapshot that is under way is in no manifest yet. So its writer first leaves a <i>draft</i>
  * that names its base, and then checks that the base is still there. A collector first deletes
  * manifests, then lists those that are left, and then the drafts. One of the two sees the other,
- * however slow either is. No name is used twice, so a late delete does no harm.
+ * however slow either is. A name always stands for the same content, and none is taken up again
+ * once no snapshot has it. So a late delete does no harm.
  */
 public record SnapshotParts(Archive archive) {
   static final String PARTS = "/parts";
@@ -43,8 +44,11 @@ public record SnapshotParts(Archive archive) {
 
   private static final int INDEXED_READ_AHEAD = 24;
 
+  /** A part of the last snapshot. One that the store has lost may be put under its name again. */
+  public record Reserved(IndexedPart part, boolean isStored) {}
+
   /** The parts that a new snapshot may name, by their hashes. They stay while it is under way. */
-  public Map<ByteString, IndexedPart> reserveFor(Point snapshot) {
+  public Map<ByteString, Reserved> reserveFor(Point snapshot) {
     List<Point> earlier = archive.snapshots();
     if (earlier.isEmpty()) {
       return Map.of();
@@ -63,10 +67,8 @@ public record SnapshotParts(Archive archive) {
       return Map.of();
     }
     Set<String> stored = names(PARTS).collect(toSet());
-    Map<ByteString, IndexedPart> parts = new HashMap<>();
-    index.stream()
-        .filter(part -> stored.contains(part.getName()))
-        .forEach(part -> parts.put(part.getSha256(), part));
+    Map<ByteString, Reserved> parts = new HashMap<>();
+    index.forEach(it -> parts.put(it.getSha256(), new Reserved(it, stored.contains(it.getName()))));
     return parts;
   }
 
@@ -81,8 +83,8 @@ public record SnapshotParts(Archive archive) {
   }
 
   /** Compresses the part now. The result puts it. */
-  public Runnable prepare(Point snapshot, int number, Part part) {
-    return archive.codec().prepare(folder(PARTS), nameOf(snapshot, number), part);
+  public Runnable prepare(String name, Part part) {
+    return archive.codec().prepare(folder(PARTS), name, part);
   }
 
   /** In order. A part with no range of keys in the manifest is always among them. */
@@ -95,7 +97,7 @@ public record SnapshotParts(Archive archive) {
         .gather(Gatherers.mapConcurrent(atOnce, this::read));
   }
 
-  private Part read(IndexedPart named) {
+  public Part read(IndexedPart named) {
     Part part = archive.codec().read(folder(PARTS), named.getName(), Part.parser());
     if (!named.getSha256().isEmpty() && !named.getSha256().equals(hash(part))) {
       throw Code.CONFLICT.because(
@@ -106,15 +108,17 @@ public record SnapshotParts(Archive archive) {
   }
 
   /** It reads no part. */
-  boolean areAllThere(Point snapshot) {
-    List<IndexedPart> index = indexOf(snapshot);
+  public boolean areAllThere(List<IndexedPart> index) {
     Set<String> stored = names(PARTS).collect(toSet());
     return index.stream().map(IndexedPart::getName).allMatch(stored::contains);
   }
 
-  /** Without an index in its manifest, a snapshot has only parts of its own. */
   public List<IndexedPart> indexOf(Point snapshot) {
-    Manifest manifest = archive.manifest(snapshot);
+    return indexOf(snapshot, archive.manifest(snapshot));
+  }
+
+  /** Without an index in its manifest, a snapshot has only parts of its own. */
+  public static List<IndexedPart> indexOf(Point snapshot, Manifest manifest) {
     return manifest.getIndexCount() > 0
         ? manifest.getIndexList()
         : IntStream.range(0, manifest.getParts())
@@ -161,7 +165,7 @@ public record SnapshotParts(Archive archive) {
     return archive.root() + kind;
   }
 
-  private static String nameOf(Point snapshot, int number) {
+  public static String nameOf(Point snapshot, int number) {
     return String.format(Locale.ROOT, "%s-%08x", snapshot.name(), number);
   }
 

@@ -12,6 +12,9 @@ public interface BlobStore {
   /** An object's name within its folder, its size, and when it was written by the store's clock. */
   record Listed(String name, long bytes, long writtenMillis) {}
 
+  /** What one request lists, in order. */
+  record Page(List<Listed> objects, boolean isLast) {}
+
   /** The object is durable on return, and is never seen in part. */
   void put(String folder, String name, byte[] content);
 
@@ -25,6 +28,11 @@ public interface BlobStore {
   /** The objects whose names start so, in order. */
   default Stream<Listed> listStartingWith(String folder, String start) {
     return list(folder, start).takeWhile(it -> it.name().startsWith(start));
+  }
+
+  /** The start of {@link #list}. In a bucket that takes in the folders below, by their paths. */
+  default Page listPage(String folder, String after) {
+    return new Page(list(folder, after).toList(), true);
   }
 
   /** An object that does not exist is passed over. */

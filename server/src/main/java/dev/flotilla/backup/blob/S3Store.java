@@ -181,17 +181,34 @@ public final class S3Store implements BlobStore {
 
   private Stream<Listed> list(String folder, String start, String after) {
     String path = key(folder, "");
-    Iterator<ListObjectsV2Response> pages =
-        client
-            .listObjectsV2Paginator(
-                list -> list.bucket(bucket).prefix(path + start).startAfter(path + after))
-            .iterator();
+    Iterator<ListObjectsV2Response> pages = pages(path + start, path + after);
     List<Listed> all = new ArrayList<>();
     while (pages.hasNext()) {
       all.addAll(call(path, () -> listed(path, next(pages))));
     }
-    // Not every store keeps S3's order.
-    return all.stream()
+    return inOrder(all, after);
+  }
+
+  @Override
+  public Page listPage(String folder, String after) {
+    String path = key(folder, "");
+    return call(
+        path,
+        () -> {
+          ListObjectsV2Response page = next(pages(path, path + after));
+          return new Page(inOrder(listed(path, page), after).toList(), !page.isTruncated());
+        });
+  }
+
+  private Iterator<ListObjectsV2Response> pages(String start, String after) {
+    return client
+        .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start).startAfter(after))
+        .iterator();
+  }
+
+  /** Not every store keeps S3's order. */
+  private static Stream<Listed> inOrder(List<Listed> objects, String after) {
+    return objects.stream()
         .filter(it -> it.name().compareTo(after) > 0)
         .sorted(Comparator.comparing(Listed::name));
   }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -81,6 +82,17 @@ final class BundledTail {
     List<Hold> due = withEntries();
     settle(due);
     holds.removeAll(due);
+  }
+
+  /** Where the entries start that may be only in bundles, if there are any. */
+  Optional<Position> unsettledAfter() {
+    return Stream.concat(settling.stream(), withEntries().stream())
+        .map(it -> it.section.getPrevious())
+        .findFirst();
+  }
+
+  @Nullable String pointer() {
+    return pointer;
   }
 
   /** That segment has been stored. */

@@ -1,5 +1,6 @@
 package dev.flotilla.backup.upload;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Bundles;
 import dev.flotilla.backup.blob.Threads;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,7 +142,16 @@ final class Bundler {
     }
   }
 
-  private synchronized boolean isKept(long bundle) {
+  /** The bundles that have been stored, and are not to be deleted yet. */
+  synchronized List<Long> held() {
+    return List.copyOf(Maps.filterValues(written, Bundler::isStored).keySet());
+  }
+
+  private static boolean isStored(List<Hold> holds) {
+    return holds.getFirst().stored.state() == Future.State.SUCCESS;
+  }
+
+  synchronized boolean isKept(long bundle) {
     return written.containsKey(bundle);
   }
 }

@@ -6,16 +6,21 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.SnapshotParts;
+import dev.flotilla.backup.archive.SnapshotParts.Reserved;
 import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
-/** Uploads one snapshot. A shard's leaves out the parts that the archive's last one has. */
+/**
+ * Uploads one snapshot. A shard's leaves out the parts that the archive's last one has. If such a
+ * part is lost or damaged, it goes under its old name, which mends the earlier snapshots too.
+ */
 final class SnapshotWriter {
   private static final int READ_BYTES = 4 << 20;
 
@@ -43,10 +48,11 @@ final class SnapshotWriter {
             services.onLoop().threads(), new Semaphore(isIndexed() ? SPARE_PUTS : 1));
   }
 
-  void write() {
+  /** {@code damaged} has names of parts. */
+  void write(Set<String> damaged) {
     if (isIndexed()) {
-      Map<ByteString, IndexedPart> stored = parts.reserveFor(point);
-      PartCutter cutter = new PartCutter(services.sizes(), part -> add(part, stored));
+      Map<ByteString, Reserved> earlier = parts.reserveFor(point);
+      PartCutter cutter = new PartCutter(services.sizes(), part -> add(part, earlier, damaged));
       readAll(read -> {
         for (int i = 0; i < read.getKeysCount(); i++) {
           cutter.add(read.getKeys(i), read.getValues(i));
@@ -54,7 +60,7 @@ final class SnapshotWriter {
       });
       cutter.cut();
     } else {
-      readAll(part -> upload(count(part), part));
+      readAll(part -> upload(SnapshotParts.nameOf(point, count(part)), part));
     }
     puts.finish();
     archive.put(point, manifest.build());
@@ -78,12 +84,13 @@ final class SnapshotWriter {
     return services.onLoop().await(() -> copy.next(READ_BYTES));
   }
 
-  private void add(Part part, Map<ByteString, IndexedPart> stored) {
+  private void add(Part part, Map<ByteString, Reserved> earlier, Set<String> damaged) {
     int number = count(part);
     IndexedPart own = compute(() -> SnapshotParts.describe(point, number, part));
-    manifest.addIndex(stored.getOrDefault(own.getSha256(), own));
-    if (!stored.containsKey(own.getSha256())) {
-      upload(number, part);
+    Reserved named = earlier.getOrDefault(own.getSha256(), new Reserved(own, false));
+    manifest.addIndex(named.part());
+    if (!named.isStored() || damaged.contains(named.part().getName())) {
+      upload(named.part().getName(), part);
     }
   }
 
@@ -93,7 +100,7 @@ final class SnapshotWriter {
     return manifest.setParts(manifest.getParts() + 1).getParts() - 1;
   }
 
-  private void upload(int number, Part part) {
-    puts.start(() -> compute(() -> parts.prepare(point, number, part)).run(), () -> {});
+  private void upload(String name, Part part) {
+    puts.start(() -> compute(() -> parts.prepare(name, part)).run(), () -> {});
   }
 }

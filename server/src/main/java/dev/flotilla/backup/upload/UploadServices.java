@@ -20,5 +20,6 @@ record UploadServices(
     Executor snapshotThreads,
     Executor spareCores,
     Executor expiryThread,
+    Executor checkThread,
     Semaphore sparePuts,
     IntSupplier logs) {}

@@ -2,29 +2,35 @@ package dev.flotilla.backup.upload;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.Inventory;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
+import dev.flotilla.backup.archive.SnapshotParts;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +76,10 @@ final class Uploader {
   /** How often it lists the archive again, which notices a loss. A long list is made less often. */
   private static final Duration REVIEW = Duration.ofSeconds(20);
 
-  /** In a bucket, a node reviews only one of its logs in this time, or all in this share. */
+  /**
+   * In a bucket the {@link Patrol} notices a loss. A node reviews only one of its logs in this
+   * time, or all in this share.
+   */
   private static final Duration BILLED_REVIEW = Duration.ofMinutes(4);
 
   private static final int BILLED_REVIEWS_PER_RETENTION = 8;
@@ -80,9 +89,6 @@ final class Uploader {
 
   /** For the first comparison of clocks. The backup must go on even if too few hosts answer. */
   private static final Duration CLOCK_PATIENCE = Duration.ofSeconds(2);
-
-  /** A snapshot that is whole in the store, and from which the log goes on. */
-  private record Base(Point point, long bytes) {}
 
   final Archive archive;
   private final Backup backup;
@@ -97,6 +103,7 @@ final class Uploader {
   private final UploadServices services;
   private final UploadSizes sizes;
   private final ExpiryTimes expiry;
+  private final PartChecks partChecks;
 
   /** Null for the catalog, and in a folder. */
   private final @Nullable BundledTail bundled;
@@ -142,8 +149,8 @@ final class Uploader {
 
   private long claimedNanos;
 
-  /** When it last asked for that segment. With bundles, a node's logs take turns to ask. */
-  private long checkedNanos;
+  /** As of the last step. */
+  private volatile Optional<Patrol.Footprint> footprint = Optional.empty();
 
   private volatile long completeAsOfMillis;
 
@@ -179,6 +186,7 @@ final class Uploader {
     this.calls = new SourceCalls(source, onLoop);
     this.fastLane = new FastLane(archive, calls, this::checkCatalogIsOwn);
     this.expiry = new ExpiryTimes(archive, source, services);
+    this.partChecks = new PartChecks(archive, services, () -> base, source.nowMillis());
     this.bundled = bundler == null ? null : new BundledTail(archive, bundler, calls, sizes);
     this.startedNanos = loop.nanoTime();
     this.uploadedNanos = startedNanos - GATHER.toNanos();
@@ -189,6 +197,10 @@ final class Uploader {
   /** The archive has all that was acknowledged before this time. 0 if that is not known. */
   long completeAsOfMillis() {
     return isPlaceNoted ? completeAsOfMillis : 0;
+  }
+
+  Optional<Patrol.Footprint> footprint() {
+    return footprint;
   }
 
   /** What has last held it up, or empty. */
@@ -242,7 +254,12 @@ final class Uploader {
     long step = steps.incrementAndGet();
     try {
       awaitClock();
-      if (uploaded == null || (snapshot == null && gathered.isEmpty() && isReviewDue())) {
+      if (uploaded == null) {
+        review();
+      } else if (snapshot == null && gathered.isEmpty() && isReviewDue()) {
+        if (bundled != null) {
+          bundled.settleEntries(); // From memory, so that a lost bundle leaves no gap.
+        }
         review();
       }
       tendSnapshot();
@@ -252,6 +269,8 @@ final class Uploader {
       }
       notePlaceIfDue();
       expiry.startIfDue();
+      partChecks.startIfDue(source.nowMillis());
+      footprint = Optional.ofNullable(base).map(this::footprintFrom);
       problem = base == null ? "its first snapshot is still being taken" : noteProblem;
       return true;
     } catch (Failure failure) {
@@ -267,9 +286,18 @@ final class Uploader {
 
   /** Call it after the last step. */
   void close() {
+    partChecks.close();
     if (bundled != null) {
       bundled.close();
     }
+  }
+
+  private Patrol.Footprint footprintFrom(Base from) {
+    Position stored = requireNonNull(uploaded);
+    return bundled == null
+        ? new Patrol.Footprint(archive, from, stored, null)
+        : new Patrol.Footprint(
+            archive, from, bundled.unsettledAfter().orElse(stored), bundled.pointer());
   }
 
   private void awaitClock() {
@@ -291,14 +319,12 @@ final class Uploader {
       bundled.adopt(listing.bundled()).ifPresent(this::replaceMark);
     }
     Position last = calls.get(source::last);
-    boolean isWhole = chain != null && archive.isWhole(chain.snapshot());
-    completeAsOfMillis = chain != null && isWhole ? chain.completeMillis() : 0;
+    Base whole = chain == null ? null : baseAt(chain.snapshot());
+    completeAsOfMillis = chain != null && whole != null ? chain.completeMillis() : 0;
     int objects = 0;
     if (chain != null && continues(chain)) {
-      Point newest = chain.snapshot();
-      Manifest manifest = archive.manifest(newest);
-      base = isWhole ? new Base(newest, manifest.getBytes()) : null;
-      objects = manifest.getParts() + chain.segments().size();
+      base = whole;
+      objects = (whole == null ? 0 : whole.parts().length()) + chain.segments().size();
       bulkBytes = chain.segments().stream().mapToLong(this::bulkBytesOf).sum();
       logBytes = chain.logBytes();
       logSegments = chain.segments().size();
@@ -322,7 +348,29 @@ final class Uploader {
     reviewedNanos = loop.nanoTime();
   }
 
+  /** Null if the snapshot is known to be of no use. */
+  private @Nullable Base baseAt(Point newest) {
+    Manifest manifest;
+    try {
+      manifest = archive.manifest(newest);
+    } catch (Failure failure) {
+      if (failure.code() != Code.CONFLICT) {
+        throw failure;
+      }
+      return null;
+    }
+    List<IndexedPart> index = SnapshotParts.indexOf(newest, manifest);
+    partChecks.damaged.retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
+    return partChecks.damaged.isEmpty() && new SnapshotParts(archive).areAllThere(index)
+        ? new Base(newest, manifest.getBytes(), Inventory.fingerprints(index), new AtomicBoolean())
+        : null;
+  }
+
   private boolean isReviewDue() {
+    Base from = base;
+    if (from != null && (from.isDoubted().get() || !partChecks.damaged.isEmpty())) {
+      return true;
+    }
     return isOver(reviewPeriod, reviewedNanos)
         && (!archive.store().isBucket()
             || isOver(BILLED_REVIEW.multipliedBy(services.logs().getAsInt()), reviewedNanos)
@@ -543,9 +591,6 @@ final class Uploader {
     calls.confirmLeadership();
     checkFeed(gathered, end);
     tailInBundles.add(sentThrough, end, calls.termIdAt(gatheredThrough).orElseThrow(), gathered);
-    if (isOver(GATHER.multipliedBy(services.logs().getAsInt()), checkedNanos)) {
-      checkLastObject();
-    }
     claim(end);
     logBytes += gatheredBytes;
     goOnFrom(gatheredThrough);
@@ -576,7 +621,6 @@ final class Uploader {
 
   /** A new object is worth nothing in a store that lacks the one before it. */
   private void checkLastObject() {
-    checkedNanos = loop.nanoTime();
     if (!lastObject().getAsBoolean()) {
       fastLane.close();
       completeAsOfMillis = 0;
@@ -631,7 +675,9 @@ final class Uploader {
       calls.confirmLeadership();
       source.catalog().ifPresent(this::checkCatalogIsIn);
       long termId = calls.termIdAt(taken.point().position()).orElseThrow();
-      new SnapshotWriter(services, archive, taken.point(), termId, taken.copy()).write();
+      Set<String> damaged = Set.copyOf(partChecks.damaged);
+      new SnapshotWriter(services, archive, taken.point(), termId, taken.copy()).write(damaged);
+      partChecks.damaged.removeAll(damaged);
     } finally {
       onLoop.run(taken.copy()::close);
     }

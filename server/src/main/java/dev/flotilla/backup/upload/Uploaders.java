@@ -75,6 +75,7 @@ public final class Uploaders {
             threads.atMost(SNAPSHOTS_AT_ONCE),
             spareCores,
             threads.atMost(1),
+            threads.atMost(1),
             new Semaphore(SPARE_PUTS),
             () -> logs);
   }
@@ -169,6 +170,12 @@ public final class Uploaders {
 
   public void start() {
     context.loop().repeat(PAUSE, PAUSE, this::followLeadership);
+    Patrol patrol = new Patrol(backup.fleet(), threads);
+    repeat(Patrol.PAUSE, () -> patrol.walk(onLoop.get(this::footprints), bundler));
+  }
+
+  private List<Patrol.Footprint> footprints() {
+    return running.values().stream().flatMap(it -> it.uploader().footprint().stream()).toList();
   }
 
   public void describe(NodeStatus.Builder status) {

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -43,6 +44,7 @@ class SnapshotWriterTest {
   private final Backup backup = new Backup(store, "fleet", RETENTION).writtenAt(() -> level);
   private final Archive archive = backup.shard(1000);
   private long index;
+  private Set<String> damaged = Set.of();
 
   SnapshotWriterTest() {
     for (int database = 1; database <= DATABASES; database++) {
@@ -121,6 +123,20 @@ class SnapshotWriterTest {
     assertThat(archive.isWhole(first)).isFalse();
 
     assertThat(read(archive.parts(snapshot()))).isEqualTo(state);
+    assertThat(read(archive.parts(first))).isEqualTo(state);
+  }
+
+  @Test
+  void aDamagedPartIsMendedForEverySnapshotThatSharesIt() {
+    Point first = snapshot();
+    List<String> parts = store.names("/parts/");
+    store.objects.get(parts.get(5))[9] ^= 1;
+    assertThatThrownBy(() -> read(archive.parts(first))).hasMessageContaining("its checksum");
+    damaged = Set.of(archive.manifest(first).getIndex(5).getName());
+
+    assertThat(read(archive.parts(snapshot()))).isEqualTo(state);
+    assertThat(read(archive.parts(first))).isEqualTo(state);
+    assertThat(store.names("/parts/")).isEqualTo(parts);
   }
 
   @Test
@@ -206,9 +222,10 @@ class SnapshotWriterTest {
             Runnable::run,
             Runnable::run,
             Runnable::run,
+            Runnable::run,
             new Semaphore(2),
             () -> 1);
-    new SnapshotWriter(services, archive, point, 0, copy).write();
+    new SnapshotWriter(services, archive, point, 0, copy).write(damaged);
   }
 
   private void expire() {

@@ -608,6 +608,17 @@ class UploaderTest {
     assertRestoresAll();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"/parts/", "/snapshots/"})
+  void mendsADamagedSnapshotOfAnIdleLogWithinTheRetention(String kind) {
+    run(5);
+    store.objects.get(store.names(kind).getLast())[0] ^= 1;
+    run((int) RETENTION.toSeconds() + 5);
+
+    assertThat(uploader.problem()).isEmpty();
+    assertRestoresAll();
+  }
+
   @Test
   void claimsNothingOnTopOfAnObjectThatHasGone() {
     write(10);
@@ -667,6 +678,7 @@ class UploaderTest {
             onLoop,
             UploadSizes.DEFAULT,
             snapshots,
+            Runnable::run,
             Runnable::run,
             Runnable::run,
             new Semaphore(2),

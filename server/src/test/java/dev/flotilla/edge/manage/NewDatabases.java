@@ -57,6 +57,11 @@ public final class NewDatabases {
     return of(name, idempotencyKey, Optional.of(new NewDatabase.Source(source, Optional.of(at))));
   }
 
+  public static NewDatabase fromCheckpoint(String name, String source, String checkpoint) {
+    var seed = new NewDatabase.Source(source, Optional.empty(), Optional.of(checkpoint), false);
+    return of(name, "", Optional.of(seed));
+  }
+
   private static NewDatabase of(String name, String key, Optional<NewDatabase.Source> source) {
     return new NewDatabase(
         name, Optional.empty(), key, Configuration.getDefaultInstance(), source, Duration.ZERO);

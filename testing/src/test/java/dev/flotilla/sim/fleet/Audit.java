@@ -1,6 +1,7 @@
 package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.EXACT_USAGE;
+import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
 import static dev.flotilla.sim.fleet.Check.NO_ORPHANS;
 import static dev.flotilla.sim.fleet.Check.ONE_HISTORY;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
@@ -14,6 +15,7 @@ import dev.flotilla.sim.fleet.Name.Change;
 import dev.flotilla.sim.fleet.Tenant.Counts;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.shard.Usage;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -129,6 +131,22 @@ final class Audit {
         Ran::wasBlocked);
     Ran read = world.await(transactions.read(edge(), target));
     TIMELY_USAGE.require(read.didAll(), "a read over the limit gave %s", read);
+  }
+
+  /** An account that is over its limit gets none. */
+  void makeCheckpoints(Tenant tenant, String name) {
+    for (Database database : succeed(() -> management.list(edge(), tenant)).getDatabasesList()) {
+      Reply<?> made = world.await(management.checkpoint(edge(), tenant, database, name));
+      EXPECTED_ERRORS.require(made.ok() || (tenant.hadLimit && made.is(Code.BLOCKED)), "%s", made);
+    }
+  }
+
+  /** Those of all the tenant's databases. */
+  List<Checkpoint> checkpointsOf(Tenant tenant) {
+    return succeed(() -> management.list(edge(), tenant)).getDatabasesList().stream()
+        .map(it -> succeed(() -> management.checkpoints(edge(), tenant, it)))
+        .flatMap(it -> it.getCheckpointsList().stream())
+        .toList();
   }
 
   /** Gives the bytes that the database's pages take. */

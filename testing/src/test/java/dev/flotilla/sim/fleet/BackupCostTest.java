@@ -2,6 +2,8 @@ package dev.flotilla.sim.fleet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.backup.MemoryBlobs;
+import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.upload.UploadSizes;
 import dev.flotilla.fleet.Limits;
@@ -9,7 +11,10 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +68,34 @@ class BackupCostTest {
       assertThat(backup.stored().shard(shard).latest().completeAsOf())
           .isAfter(World.wallTime(world.nanos()).minus(Chain.MAX_LAG));
     }
+  }
+
+  /** One object of a busy shard goes, and a later one is there to hide that. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/parts/", "/snapshots/", "/log/", "/pointers/", "/bundles/"})
+  void oneLostObjectIsMadeGoodWithinTwentySeconds(String kind) {
+    new Demand(fleet, 1, 1).start(0, 5);
+    world.runFor(Duration.ofSeconds(60));
+    Archive busy =
+        IntStream.range(1000, 1012)
+            .mapToObj(backup.stored()::shard)
+            .max(Comparator.comparingLong(it -> it.latest().logBytes()))
+            .orElseThrow();
+    MemoryBlobs store = backup.main.objects();
+    List<String> names = store.names(kind.equals("/bundles/") ? kind : busy.root() + kind);
+    (kind.equals("/bundles/") ? names : names.subList(0, 1)).forEach(store.objects::remove);
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(isWholeAndCurrent(busy)).isTrue();
+  }
+
+  private boolean isWholeAndCurrent(Archive archive) {
+    long due = World.wallTime(world.nanos()).minus(Chain.MAX_LAG).toEpochMilli();
+    return archive
+        .listFromNewest()
+        .fromNewest()
+        .filter(it -> archive.isWhole(it.snapshot()) && it.completeMillis() > due)
+        .isPresent();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.flotilla.sim.fleet;
 
 import static dev.flotilla.sim.fleet.Check.BACKUP_CLAIMS_HOLD;
 import static dev.flotilla.sim.fleet.Check.BACKUP_EXPIRES;
+import static dev.flotilla.sim.fleet.Check.BACKUP_HEALS;
 import static dev.flotilla.sim.fleet.Check.BACKUP_RESTORES;
 import static dev.flotilla.sim.fleet.Check.NAMED_OBJECTS_STAY;
 import static dev.flotilla.sim.fleet.Check.PROGRESS;
@@ -22,6 +23,7 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimBucket;
 import dev.flotilla.sim.World;
@@ -29,6 +31,7 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.storage.rocks.ScratchStore;
+import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.backup.Loading;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -121,6 +124,34 @@ final class BackupPromises {
                   && leftovers(archive, now).isEmpty(),
           "shard %s keeps objects that no restore needs",
           shard);
+    }
+  }
+
+  /**
+   * Damages a part of a shard's newest snapshot. That must be replaced within the retention, and an
+   * older snapshot which cannot be mended is gone after as long again.
+   */
+  void requireHealing() {
+    List<Integer> shards = List.copyOf(claims.keySet());
+    Archive archive = backup.shard(shards.get(world.random().nextInt(shards.size())));
+    List<IndexedPart> index = new SnapshotParts(archive).indexOf(archive.snapshots().getLast());
+    String name = index.get(world.random().nextInt(index.size())).getName();
+    archive.store().put(archive.root() + "/parts", name, new byte[] {1});
+    world.runFor(backup.retention());
+    await(BACKUP_HEALS, () -> isSound(archive), "the part %s stays damaged", name);
+    long deadline = world.nanos() + backup.retention().plus(Fleet.PATIENCE).toNanos();
+    while (!Verifier.verify(backup).stream().allMatch(it -> it.faults().isEmpty())) {
+      BACKUP_HEALS.require(world.nanos() < deadline, "%s", Verifier.verify(backup));
+      world.runFor(Duration.ofSeconds(5));
+    }
+  }
+
+  private static boolean isSound(Archive archive) {
+    try {
+      archive.parts(archive.snapshots().getLast()).forEach(_ -> {});
+      return true;
+    } catch (Failure _) {
+      return false;
     }
   }
 

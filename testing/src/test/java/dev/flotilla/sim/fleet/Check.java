@@ -83,6 +83,9 @@ enum Check {
   /** The backup verifies, and its snapshots and logs give the bytes that the leaders have. */
   BACKUP_RESTORES,
 
+  /** A damaged part is found, and the backup is sound again in time. */
+  BACKUP_HEALS,
+
   /** What no restore within the retention needs is deleted. */
   BACKUP_EXPIRES,
 

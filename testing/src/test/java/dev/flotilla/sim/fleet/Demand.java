@@ -126,6 +126,11 @@ final class Demand {
     return run(edge, database, WRITE);
   }
 
+  static CompletableFuture<?> write(Edge edge, Database database, String sql) {
+    Stmt statement = Stmt.newBuilder().setSql(sql).build();
+    return run(edge, database, List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
+  }
+
   /** How many of those writes the database has. */
   static CompletableFuture<Long> count(Edge edge, Database database) {
     Stmt count = Stmt.newBuilder().setSql("SELECT count(*) FROM t").setWantRows(true).build();

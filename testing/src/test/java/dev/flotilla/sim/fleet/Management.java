@@ -15,6 +15,8 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.ReadRegions;
 import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.control.UpdateAccount;
+import dev.flotilla.wire.copy.CheckpointList;
+import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.routing.DatabasePage;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Usage;
@@ -168,6 +170,26 @@ final class Management {
           }
           return reply;
         });
+  }
+
+  CompletableFuture<Reply<Checkpoint>> checkpoint(
+      Machine edge, Tenant tenant, Database database, String name) {
+    return client.change(
+        edge,
+        "checkpoint " + database.getName(),
+        (it, deadline) ->
+            it.management()
+                .checkpoints()
+                .create(tenant.claims, database.getName(), name, deadline));
+  }
+
+  CompletableFuture<Reply<CheckpointList>> checkpoints(
+      Machine edge, Tenant tenant, Database database) {
+    return client.call(
+        edge,
+        "checkpoints of " + database.getName(),
+        OTHER_DEADLINE,
+        it -> it.management().checkpoints().list(tenant.claims, database.getName()));
   }
 
   /** The sum over the tenant's databases, deleted ones included, as the data shards have it. */

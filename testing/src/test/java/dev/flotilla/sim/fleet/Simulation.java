@@ -86,17 +86,22 @@ final class Simulation implements AutoCloseable {
       storm();
       backup.heal();
       recover();
+      String name = "storm-" + storms;
+      workload.tenants().forEach(it -> audit.makeCheckpoints(it, name));
       promises.requireRestores();
     }
-    if (random.nextBoolean()) {
-      promises.requireExpiry();
+    switch (random.nextInt(4)) {
+      case 0, 1 -> promises.requireExpiry();
+      case 2 -> promises.requireHealing();
+      default -> {}
     }
-    // A node whose disk is empty knows only the nodes of its fleet file, which lacks the new ones.
-    if (reshaping.isEmpty()) {
-      promises.loseHostsAndRestore();
-      recover();
-      promises.requireRestores();
-    }
+    var checkpoints = workload.tenants().stream().map(audit::checkpointsOf).toList();
+    promises.loseHostsAndRestore();
+    recover();
+    var restored = workload.tenants().stream().map(audit::checkpointsOf).toList();
+    Check.BACKUP_RESTORES.require(
+        restored.equals(checkpoints), "%s came back as %s", checkpoints, restored);
+    promises.requireRestores();
     return summary();
   }
 
