@@ -148,6 +148,7 @@ There are 626 files. Some share a cause.
 | [`shard restore` failed again with an old error](backup-restore-stale-error.md) | O31 | fixed | backup.test.ts, "shards whose three disks are lost" | a restore that must fail loads the backup twice |
 | [One stalled put halted a shard's backup](backup-stalled-put.md) | O27, O28 | fixed | StoresTest.putThatTheBucketStopsReadingIsMadeAgainWithItsChecksum | a link to the bucket must carry 128 KB a second for each put |
 | [The status claimed a later time than the backup could be restored to](backup-claims-too-much.md) | O28 | fixed | BackupSimulationTest | none |
+| [A deposed leader's late note sent restores to a place that the shard had left](late-note-misleads-restore.md) | O28 | fixed | `ShardPlacesTest.aDeposedLeadersLateNoteMisleadsNoRestore` | one put for each election, in a fleet with several places |
 | [A backup went on into an empty mount point](backup-unmounted-folder.md) | O27, O28, O31 | fixed | StoresTest.nothingIsWrittenToTheMountPointOfAnAbsentDisk, UploaderTest.claimsNothingOnTopOfAnObjectThatHasGone | after a backup disk is emptied, an operator must make the fleet's folder again |
 | [A pinned database's branch left its region](branch-leaves-pinned-group.md) | A pinned group's databases stay at its site. | fixed | "a branch that names no group" in `e2e/src/api/branches.ts`, and "comes back in its pinned group" in `e2e/src/backup.test.ts` | The token of the group `default` no longer opens such a branch. The pinned group's token does. |
 | [A late repeat of a branch went on from a very old snapshot](branch-repeat-old-snapshot.md) | C18 | fixed | `DatabasesTest.aRepeatThatComesMuchLaterTakesANewSnapshot` | none |

@@ -88,10 +88,18 @@ public record ShardPlaces(Backup backup, int shard) {
     return archive;
   }
 
-  /** Sends restores to the archive of a leader in this region, which is at {@code point}. */
+  /**
+   * Sends restores to the archive of a leader in this region, which is at {@code point}. Each term
+   * needs its own note, since that of a deposed leader in another region may be yet to land.
+   */
   public void note(String region, Point point) {
     List<Note> notes = notes();
-    if (!placeOf(region).equals(notes.isEmpty() ? MAIN : notes.getLast().region())) {
+    boolean isNoted =
+        notes.isEmpty()
+            ? backup.regions().isEmpty()
+            : notes.getLast().region().equals(placeOf(region))
+                && notes.getLast().point().term() >= point.term();
+    if (!isNoted) {
       backup.store().put(folder(), point.name() + "-" + placeOf(region), new byte[0]);
     }
   }

@@ -8,6 +8,8 @@ import dev.flotilla.wire.backup.Manifest;
 import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardPlacesTest {
   private static final Duration RETENTION = Duration.ofMinutes(1);
@@ -30,6 +32,17 @@ class ShardPlacesTest {
     europe.isDown = true;
 
     assertThat(backup.shard(1000).latest().end().term()).isEqualTo(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"america", "asia"})
+  void aDeposedLeadersLateNoteMisleadsNoRestore(String home) {
+    lead(home, 1);
+    lead(home, 3);
+    lead("eu-west", 2);
+
+    assertThat(backup.shard(1000).latest().end().term()).isEqualTo(3);
+    assertThat(places.snapshots().map(it -> it.point().term())).containsExactly(3L, 2L, 1L);
   }
 
   @Test
