@@ -15,6 +15,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.feed.Horizon;
+import dev.flotilla.wire.routing.Name;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -112,6 +113,16 @@ public final class CatalogMap {
   /** The last entry about a name. */
   public @Nullable Entry database(long account, String name) {
     return subjects.latest(CatalogKeys.database(account, name));
+  }
+
+  /** Completes once {@link #database} need not wait for the disk to answer for these names. */
+  public CompletableFuture<Void> fetchDatabases(List<Name> names) {
+    if (!context.store().isCold()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    List<byte[]> keys =
+        names.stream().map(it -> CatalogKeys.database(it.getAccount(), it.getName())).toList();
+    return context.store().fetch(space, keys);
   }
 
   /** Whether the published entries leave this very database alive. */

@@ -35,6 +35,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One replica of a shard that holds tenants' databases. */
@@ -149,6 +150,11 @@ final class DataShard extends Shard implements ShardState.Listener {
     } else {
       super.apply(index, command, batch);
     }
+  }
+
+  @Override
+  public Stream<byte[]> keysReadBy(ByteString command) {
+    return state.coldKeys.readBy(command);
   }
 
   @Override

@@ -72,6 +72,11 @@ public final class Volumes {
     return new PageReader(store, keys, layer, ancestry(layer, volume));
   }
 
+  /** What {@link #reader} reads if the layer is a branch. */
+  public byte[] ancestryKey(long layer) {
+    return keys.ancestry(layer);
+  }
+
   public History history(long layer, Volume volume) {
     return new History(store, keys, layer, volume);
   }

@@ -46,6 +46,10 @@ final class NameLookups {
   }
 
   CompletableFuture<Located> lookup(Lookup lookup) {
+    return map.fetchDatabases(lookup.getNamesList()).thenCompose(_ -> lookUpNow(lookup));
+  }
+
+  private CompletableFuture<Located> lookUpNow(Lookup lookup) {
     if (lookup.getWholeRound()) {
       return rounds.join().thenApply(complete -> locate(lookup, complete));
     }

@@ -1,5 +1,6 @@
 package dev.flotilla.storage;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -52,6 +53,18 @@ public interface Store extends View {
   EntryLog entryLog();
 
   Shelf shelf();
+
+  /**
+   * Whether reads have lately had to wait for the disk. The loop should then {@link #fetch} what it
+   * is about to read. Otherwise a read costs less than the way to another thread.
+   */
+  boolean isCold();
+
+  /**
+   * Reads these keys on other threads, so that a {@link #get} soon afterward is quick. It completes
+   * on the loop, or is complete already if they are all in memory.
+   */
+  CompletableFuture<Void> fetch(Space space, List<byte[]> keys);
 
   /** Whether a read that began before the last call is still under way. It is for one caller. */
   boolean hasLingeringRead();

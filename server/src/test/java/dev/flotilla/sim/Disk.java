@@ -46,6 +46,9 @@ public final class Disk {
   /** See {@link Store#hasLingeringRead}. */
   public boolean hasHungRead;
 
+  /** The longest that a {@link Store#fetch} takes. With none, the store is not cold. */
+  public Duration fetchTime = Duration.ZERO;
+
   private Store.Room room = new Store.Room(1L << 40, 1L << 40);
   private long syncNanos = 400_000;
   private long syncs;

@@ -5,6 +5,7 @@ import static com.google.common.base.Preconditions.checkState;
 import com.google.common.collect.EnumMultiset;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Shelf;
@@ -122,6 +123,21 @@ public final class MemoryStore extends LoggedStore {
   public MemoryStore reopened() {
     sync();
     return new MemoryStore(disk);
+  }
+
+  @Override
+  public boolean isCold() {
+    return disk.fetchTime.isPositive();
+  }
+
+  /** One in four finds all in memory. */
+  @Override
+  public CompletableFuture<Void> fetch(Space space, List<byte[]> keys) {
+    if (keys.isEmpty() || disk.random().nextInt(4) == 0) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long nanos = disk.random().nextLong(disk.fetchTime.toNanos());
+    return Futures.delay(parts.loop(), Duration.ofNanos(nanos));
   }
 
   @Override

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.flotilla.backup.archive.Archive;
-import dev.flotilla.backup.archive.Inventory;
+import dev.flotilla.backup.archive.Stocktake;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
@@ -28,11 +28,11 @@ record Patrol(String fleet, Threads threads) {
    * @param settled its own segments lead this far, and the rest is in bundles
    */
   record Footprint(Archive archive, Base base, Position settled, @Nullable String pointer) {
-    private boolean isIn(Inventory inventory) {
-      return inventory.hasLog(archive, base.point(), settled)
-          && inventory.hasParts(archive, base.parts())
-          && (pointer == null || inventory.hasPointer(archive, pointer))
-          && inventory.hasManifest(archive, base.point());
+    private boolean isIn(Stocktake stocktake) {
+      return stocktake.hasLog(archive, base.point(), settled)
+          && stocktake.hasParts(archive, base.parts())
+          && (pointer == null || stocktake.hasPointer(archive, pointer))
+          && stocktake.hasManifest(archive, base.point());
     }
   }
 
@@ -43,24 +43,24 @@ record Patrol(String fleet, Threads threads) {
         .sorted(Comparator.comparing(it -> it.archive().root() + "/"))
         .collect(groupingBy(it -> it.archive().store(), LinkedHashMap::new, toList()))
         .forEach((bucket, logs) ->
-            walk(new Inventory(bucket, fleet, () -> threads.sleep(PAUSE)), logs, bundler));
+            walk(new Stocktake(bucket, fleet, () -> threads.sleep(PAUSE)), logs, bundler));
   }
 
-  private static void walk(Inventory inventory, List<Footprint> logs, @Nullable Bundler bundler) {
+  private static void walk(Stocktake stocktake, List<Footprint> logs, @Nullable Bundler bundler) {
     boolean lacksBundle =
         bundler != null
             && logs.stream().anyMatch(it -> it.pointer() != null)
-            && lacksBundle(inventory, bundler);
+            && lacksBundle(stocktake, bundler);
     for (Footprint log : logs) {
-      if (lacksBundle || !log.isIn(inventory)) {
+      if (lacksBundle || !log.isIn(stocktake)) {
         log.base().doubt();
       }
     }
   }
 
-  private static boolean lacksBundle(Inventory inventory, Bundler bundler) {
+  private static boolean lacksBundle(Stocktake stocktake, Bundler bundler) {
     List<Long> held = bundler.held();
-    Set<Long> stored = inventory.bundlesOf(bundler.writer);
+    Set<Long> stored = stocktake.bundlesOf(bundler.writer);
     return held.stream().anyMatch(it -> !stored.contains(it) && bundler.isKept(it));
   }
 }

@@ -18,11 +18,14 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.storage.Space;
+import dev.flotilla.storage.Store;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Grant;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +38,7 @@ public final class QueryGates implements QueryCall.Handler {
 
   private final Loop loop;
   private final Network network;
+  private final Store store;
   private final RequestShares requests;
   private final Quarantine quarantine;
 
@@ -44,6 +48,7 @@ public final class QueryGates implements QueryCall.Handler {
   public QueryGates(Services services, LocalLeaders<Leadership> leaders) {
     this.loop = services.context().loop();
     this.network = services.context().network();
+    this.store = services.context().store();
     this.requests = services.awake().requests();
     this.quarantine = services.quarantine();
     this.leaders = leaders;
@@ -52,7 +57,7 @@ public final class QueryGates implements QueryCall.Handler {
   @Override
   public void handle(QueryCall call) {
     arrivals++;
-    handle(call, /* hasCaughtUp= */ false);
+    handle(call, /* hasWaited= */ false);
   }
 
   /** Counts a lone read that is served outside its object. */
@@ -87,11 +92,11 @@ public final class QueryGates implements QueryCall.Handler {
   }
 
   /** A query that has waited starts again from the top, since the shard may have changed hands. */
-  private void handle(QueryCall call, boolean hasCaughtUp) {
+  private void handle(QueryCall call, boolean hasWaited) {
     Leadership leadership;
     try {
       leadership = leaders.of(call.route.getShard(), call.era);
-      if (waits(call, leadership.leader, hasCaughtUp)) {
+      if (waits(call, leadership.leader, hasWaited)) {
         return;
       }
     } catch (Failure refusal) {
@@ -115,18 +120,34 @@ public final class QueryGates implements QueryCall.Handler {
     object.query(call);
   }
 
-  /** True if the query waits at its database's gate, or for the shard to hear of its database. */
-  private boolean waits(QueryCall call, ShardLeader leader, boolean hasCaughtUp) {
+  /** True if the query waits at its database's gate, for its create, or for the disk. */
+  private boolean waits(QueryCall call, ShardLeader leader, boolean hasWaited) {
     CompletableFuture<Void> parked = leader.gate().park(call);
     if (parked != null) {
-      resume(call, parked, hasCaughtUp);
+      resume(call, parked, hasWaited);
       return true;
     }
-    if (leader.objects().isBehind(call.route.getSequence()) && !hasCaughtUp) {
-      resume(call, requests.during(call, leader.objects()::catchUp), /* hasCaughtUp= */ true);
+    if (leader.objects().isBehind(call.route.getSequence()) && !hasWaited) {
+      resume(call, requests.during(call, leader.objects()::catchUp), /* hasWaited= */ true);
       return true;
     }
-    return false;
+    return store.isCold() && !hasWaited && waitsForDisk(call, leader);
+  }
+
+  private boolean waitsForDisk(QueryCall call, ShardLeader leader) {
+    long sequence = call.route.getSequence();
+    boolean wakes = leader.awake(sequence).isEmpty();
+    if (!wakes && call.idempotencyKey.isEmpty()) {
+      return false;
+    }
+    List<byte[]> keys =
+        leader.state().coldKeys.readForQuery(call.account(), sequence, wakes, call.idempotencyKey);
+    CompletableFuture<Void> fetched = store.fetch(Space.STATE, keys);
+    if (fetched.isDone()) {
+      return false;
+    }
+    resume(call, requests.during(call, () -> fetched), /* hasWaited= */ true);
+    return true;
   }
 
   /** True if the query follows or repeats an earlier one. Throws if it might run twice. */
@@ -147,15 +168,15 @@ public final class QueryGates implements QueryCall.Handler {
     return false;
   }
 
-  private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasCaughtUp) {
+  private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasWaited) {
     long sinceNanos = loop.nanoTime();
-    Futures.on(loop, wait, _ -> handleAfterWait(call, sinceNanos, hasCaughtUp), call::fail);
+    Futures.on(loop, wait, _ -> handleAfterWait(call, sinceNanos, hasWaited), call::fail);
   }
 
   /** Only its edge knows if its client has hung up meanwhile, or its group's tokens are rotated. */
-  private void handleAfterWait(QueryCall call, long sinceNanos, boolean hasCaughtUp) {
+  private void handleAfterWait(QueryCall call, long sinceNanos, boolean hasWaited) {
     if (loop.nanoTime() - sinceNanos < PROMPT_NANOS || call.edgeNode.isEmpty()) {
-      handle(call, hasCaughtUp);
+      handle(call, hasWaited);
       return;
     }
     Attempts question = Attempts.newBuilder().addAttempts(call.toAttempt()).build();
@@ -166,7 +187,7 @@ public final class QueryGates implements QueryCall.Handler {
         awaited -> {
           if (awaited.getAttemptsCount() > 0) {
             call.isClientInDoubt = awaited.getUnsureCount() > 0;
-            handle(call, hasCaughtUp);
+            handle(call, hasWaited);
           } else {
             call.fail(Code.UNAVAILABLE.because("a request that waited lost touch with its client"));
           }
@@ -193,14 +214,14 @@ public final class QueryGates implements QueryCall.Handler {
               && admitsRead(repeat.grant, object.database())) {
             repeat.succeed(new Buffer().put(answer));
           } else {
-            handleAfterWait(repeat, sinceNanos, /* hasCaughtUp= */ false);
+            handleAfterWait(repeat, sinceNanos, /* hasWaited= */ false);
           }
         },
         failure -> {
           if (failure.mayHaveApplied()) {
             repeat.fail(failure);
           } else {
-            handleAfterWait(repeat, sinceNanos, /* hasCaughtUp= */ false);
+            handleAfterWait(repeat, sinceNanos, /* hasWaited= */ false);
           }
         });
   }

@@ -14,6 +14,7 @@ import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Total;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A data shard's running usage for each account, under the keys {@code shard t account}. */
@@ -154,6 +155,11 @@ public final class AccountTotals {
   private @Nullable Running load(long account) {
     Total stored = Records.get(store, STATE, key(account), Total.parser());
     return stored == null ? null : new Running(stored);
+  }
+
+  /** The total's key, unless the total is in memory. */
+  Stream<byte[]> coldKey(long account) {
+    return cache.peek(account) == null ? Stream.of(key(account)) : Stream.empty();
   }
 
   private byte[] key(long account) {

@@ -80,6 +80,13 @@ public final class ObjectRecords {
     return cache.get(sequence);
   }
 
+  /** The record's key, unless the record is in memory. */
+  Stream<byte[]> coldKey(long sequence) {
+    return cache.peek(sequence) == null
+        ? Stream.of(StoredRecords.key(shard, sequence))
+        : Stream.empty();
+  }
+
   void markChanged(ObjectState object) {
     cache.markChanged(object);
   }

@@ -127,6 +127,11 @@ public final class Receipts {
     return find(today(), sequence, key).or(() -> find(today() - 1, sequence, key));
   }
 
+  /** What {@link #find} may read. */
+  Stream<byte[]> keysOf(long sequence, String key) {
+    return Stream.of(key(today(), sequence, key), key(today() - 1, sequence, key));
+  }
+
   /** Gives a database's first receipt at or after a key. The function is for any thread. */
   public Function<String, Optional<Receipt>> inOrderOfKey(long sequence) {
     long today = today();

@@ -100,6 +100,7 @@ public final class ShardState {
   public final SyncSteps syncSteps;
   public final MoveState moves;
   public final PinnedOutcomes pinnedOutcomes;
+  public final ColdKeys coldKeys = new ColdKeys(this);
   private final CheckpointState checkpoints;
   private final Listener listener;
 

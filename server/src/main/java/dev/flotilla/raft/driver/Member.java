@@ -1,5 +1,6 @@
 package dev.flotilla.raft.driver;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -23,8 +24,10 @@ import dev.flotilla.raft.log.Terms;
 import dev.flotilla.runtime.Completion;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.raft.Condition;
 import dev.flotilla.wire.raft.LeaderAck;
 import dev.flotilla.wire.raft.Membership;
@@ -74,6 +77,11 @@ public final class Member implements Replica {
 
   /** Commands have been applied since the state machine last staged what it keeps in memory. */
   private boolean hasUnstagedState;
+
+  /** The last entry whose records have been asked for, and whether they are still to come. */
+  private long fetchedThrough;
+
+  private boolean isFetching;
 
   /** Present while the state machine has been told that it leads. */
   private volatile @Nullable LeaderWaiters waiters;
@@ -297,8 +305,14 @@ public final class Member implements Replica {
   private void applyBacklog(int maxBytes, long deadline) {
     Log log = raft.log;
     for (int left = maxBytes; left > 0 && hasBacklog(); left -= READ_BYTES) {
-      for (Entry entry : log.read(log.applied() + 1, log.commit(), Math.min(left, READ_BYTES))) {
-        if (machine == null || !isStateUsable()) {
+      long last = log.applied() < fetchedThrough ? fetchedThrough : log.commit();
+      List<Entry> entries =
+          log.read(log.applied() + 1, Math.min(last, log.commit()), Math.min(left, READ_BYTES));
+      if (context.store().isCold() && log.applied() >= fetchedThrough) {
+        fetchFor(entries);
+      }
+      for (Entry entry : entries) {
+        if (machine == null || !isStateUsable() || isFetching) {
           return;
         }
         apply(machine, log.applied() + 1, entry);
@@ -309,8 +323,31 @@ public final class Member implements Replica {
     }
   }
 
+  /** Only this shard waits for the records that its next entries read, and not the loop. */
+  private void fetchFor(List<Entry> next) {
+    StateMachine open = requireNonNull(machine);
+    List<byte[]> keys =
+        next.stream()
+            .filter(Entry::isCommand)
+            .flatMap(it -> open.keysReadBy(it.payload()))
+            .toList();
+    fetchedThrough = raft.log.applied() + next.size();
+    CompletableFuture<Void> fetched = context.store().fetch(Space.STATE, keys);
+    isFetching = !fetched.isDone();
+    if (isFetching) {
+      Futures.on(
+          context.loop(),
+          fetched,
+          _ -> {
+            isFetching = false;
+            driver.wake(this);
+          });
+    }
+  }
+
   boolean hasBacklog() {
     return machine != null
+        && !isFetching
         && raft.log.applied() < raft.log.commit()
         && !(raft.role() instanceof Follower follower && follower.isGatheringEntries());
   }

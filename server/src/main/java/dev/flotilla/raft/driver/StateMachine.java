@@ -6,6 +6,7 @@ import dev.flotilla.storage.Space;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * What a Raft group replicates. Every method runs on the loop.
@@ -39,6 +40,13 @@ public interface StateMachine {
    * anything else happens on the loop. Every replica must make the same changes.
    */
   void apply(long index, ByteString command, Batch batch);
+
+  /**
+   * The keys that {@link #apply} would now read from the store. To leave one out costs only time.
+   */
+  default Stream<byte[]> keysReadBy(ByteString command) {
+    return Stream.empty();
+  }
 
   /**
    * Adds the changes that {@link #apply} has so far kept in memory only. It is called before the

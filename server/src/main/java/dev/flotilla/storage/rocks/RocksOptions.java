@@ -1,6 +1,7 @@
 package dev.flotilla.storage.rocks;
 
 import dev.flotilla.limits.MemoryBudget;
+import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.storage.Space;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +30,9 @@ final class RocksOptions implements AutoCloseable {
 
   /** A shard, a tag and an id: what the keys of one hot scan in {@link Space#STATE} share. */
   static final int PREFIX_BYTES = 13;
+
+  /** Of the process's descriptors, for tables. Opening one again takes three reads of the disk. */
+  private static final int OPEN_PERCENT = 8;
 
   private static final long MIB = 1 << 20;
 
@@ -84,7 +88,7 @@ final class RocksOptions implements AutoCloseable {
         .setMaxBackgroundJobs(MAX_COMPACTIONS + FLUSHES)
         // Tables trickle to the disk, so that the log's fsync never queues behind a whole one.
         .setBytesPerSync(MIB)
-        .setMaxOpenFiles(1024)
+        .setMaxOpenFiles(Math.max(1024, Descriptors.percent(OPEN_PERCENT)))
         .setMaxManifestFileSize(16 * MIB)
         .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
         .setMaxLogFileSize(4 * MIB)
@@ -174,6 +178,8 @@ final class RocksOptions implements AutoCloseable {
                 .setFilterPolicy(bloom)
                 // In pieces and in the cache, so that memory does not grow with the data.
                 .setIndexType(IndexType.kTwoLevelIndexSearch)
+                // Neighbouring keys are nearly the same, so most of each need not be repeated.
+                .setIndexBlockRestartInterval(8)
                 .setPartitionFilters(true)
                 .setCacheIndexAndFilterBlocks(true)
                 .setPinL0FilterAndIndexBlocksInCache(true));

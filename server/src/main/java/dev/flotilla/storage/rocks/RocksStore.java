@@ -22,7 +22,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -80,6 +82,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     final DirectFiles files;
     final Compactor compactor;
     final RocksTables tables;
+    final Fetcher fetcher;
 
     Resources(StoreFolder folder, Rocks rocks, DiskReserve reserve, Faults faults)
         throws IOException, RocksDBException {
@@ -91,6 +94,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
       this.files = new DirectFiles(folder.logFolder(), reserve, faults);
       this.compactor = new Compactor(rocks);
       this.tables = new RocksTables(rocks, compactor, reserve, faults);
+      this.fetcher = new Fetcher(rocks, tables);
     }
 
     /** Each hands work to the next. */
@@ -105,6 +109,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
       endWriters();
       sweepThread.close();
       markThread.close();
+      fetcher.close();
       files.close();
       tables.close();
     }
@@ -124,6 +129,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   private final Resources resources;
+  private final Loop loop;
   private final Closer locks;
   private final DiskReserve reserve;
   private final AtomicBoolean reclaiming = new AtomicBoolean();
@@ -211,11 +217,14 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
             resources.flushThread);
     super(parts, new SecureRandom(), Format1.syncPoint(resources.rocks));
     this.resources = resources;
+    this.loop = loop;
     this.locks = locks;
     this.reserve = resources.reserve;
     watch(resources.folder::isOnlyCopy);
     long period = SWEEP_PERIOD.toSeconds();
     resources.sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, SECONDS);
+    resources.markThread.scheduleWithFixedDelay(
+        resources.fetcher::look, 0, MARK_PERIOD_MILLIS, MILLISECONDS);
     gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");
     gauge(metrics, "flotilla.store.memtable.bytes", "rocksdb.size-all-mem-tables");
     gauge(
@@ -238,6 +247,16 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   @Override
   public Shelf shelf() {
     return resources.shelf;
+  }
+
+  @Override
+  public boolean isCold() {
+    return resources.fetcher.isCold();
+  }
+
+  @Override
+  public CompletableFuture<Void> fetch(Space space, List<byte[]> keys) {
+    return resources.fetcher.fetch(space, keys, loop);
   }
 
   @Override

@@ -41,6 +41,27 @@ class RocksStoreTest extends StoreContract {
     rig.close();
   }
 
+  @Test
+  void aFetchBringsARecordIntoMemory() throws IOException {
+    onLoop(() -> {
+      store().write(new Batch().put(Space.STATE, key(1), key(2)));
+      return store().sync();
+    });
+    restart(); // It puts the log's changes into the tables.
+    rig.store().quiesce();
+    restart();
+
+    List<Boolean> wasAtHand = new ArrayList<>();
+    for (int i = 0; i < 2; i++) {
+      onLoop(() -> {
+        CompletableFuture<Void> fetched = store().fetch(Space.STATE, List.of(key(1)));
+        wasAtHand.add(fetched.isDone());
+        return fetched;
+      });
+    }
+    assertThat(wasAtHand).containsExactly(false, true);
+  }
+
   /** Each batch replaces all keys by its number. The batches are large, so checkpoints are many. */
   @Test
   void otherThreadsSeeWholeBatchesInOrderThroughCheckpoints() {

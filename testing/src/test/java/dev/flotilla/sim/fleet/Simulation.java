@@ -64,7 +64,7 @@ final class Simulation implements AutoCloseable {
 
   /**
    * The same, on a fleet whose backup has faults too. It ends with the loss of every host's disk.
-   * The checks compare dates, so no clock jumps.
+   * The checks compare dates, so no clock jumps. In half of the runs the stores are cold.
    */
   static Summary runWithBackup(long seed) {
     Scenario scenario = scenario(seed);
@@ -79,6 +79,9 @@ final class Simulation implements AutoCloseable {
   private Summary runWith(FleetBackup backup) {
     LOG.debug("{}, {}", scenario, reshaping);
     BackupPromises promises = new BackupPromises(fleet, backup);
+    if (random.nextBoolean()) {
+      world.machines().forEach(it -> it.disk().fetchTime = Duration.ofMillis(10));
+    }
     fleet.boot();
     fleet.awaitHealth();
     for (int storms = scenario.isLong() ? 1 : 2; storms > 0; storms--) {
