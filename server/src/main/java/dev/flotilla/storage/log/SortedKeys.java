@@ -6,6 +6,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Keys in order, each with a number. One thread writes while any read.
@@ -30,14 +31,19 @@ final class SortedKeys {
   private volatile long[] words = new long[4 * LEVELS];
 
   // The writer's.
-  private final int[] predecessors = new int[LEVELS];
+  /** On each level, the last node that is not past the place of the last update. */
+  private final int[] predecessors = IntStream.generate(() -> HEAD).limit(LEVELS).toArray();
+
   private int end = HEAD + 1;
   private long random = 1;
 
   /** Replaces a key's number, which is at first {@link #NONE}, with a positive one. */
   void update(byte[] key, IntUnaryOperator replacement) {
     long[] list = words;
-    int node = search(list, key, /* notesPath= */ true);
+    int node = link(list, predecessors[0], 0);
+    if (!isNextTo(list, predecessors[0], node, key)) {
+      node = search(list, key, /* notesPath= */ true);
+    }
     boolean isNew = node == NONE || compare(list, node, key) != 0;
     int number = replacement.applyAsInt(isNew ? NONE : (int) list[node]);
     long header = ((long) key.length << Integer.SIZE) | number;
@@ -86,6 +92,12 @@ final class SortedKeys {
     words = new long[0];
   }
 
+  /** Keys that come in order need no search. */
+  private static boolean isNextTo(long[] list, int previous, int next, byte[] key) {
+    return (previous == HEAD || compare(list, previous, key) < 0)
+        && (next == NONE || compare(list, next, key) >= 0);
+  }
+
   private int search(long[] list, byte[] key, boolean notesPath) {
     int node = HEAD;
     int notBefore = NONE;
@@ -121,6 +133,7 @@ final class SortedKeys {
       int link = predecessors[level] - 1 - level;
       list[node - 1 - level] = list[link];
       WORD.setRelease(list, link, (long) node);
+      predecessors[level] = node;
     }
   }
 
