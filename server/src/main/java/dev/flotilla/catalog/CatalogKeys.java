@@ -9,6 +9,7 @@ import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -16,7 +17,7 @@ import java.util.List;
  *
  * <pre>
  * e sequence        the entry
- * s shard sequence  nothing; it lists the shard's published entries
+ * s shard sequence  some of the shard's published entries; see {@link ShardIndex}
  * t shard           its tally
  * h                 the header
  * </pre>
@@ -41,6 +42,33 @@ final class CatalogKeys {
   static final byte[] OPENINGS = tag('i');
   static final byte[] EXPIRING = tag('x');
   static final byte[] PINNED_ACCOUNTS = tag('b');
+
+  /** A subject's key, for a hash table. It is comparable, since tenants choose their names. */
+  @SuppressWarnings("ArrayRecordComponent") // It is compared by its content.
+  record Subject(byte[] key, int hash) implements Comparable<Subject> {
+    Subject(byte[] key) {
+      this(key, Arrays.hashCode(key));
+    }
+
+    boolean isWithin(byte[] from, byte[] until) {
+      return Arrays.compareUnsigned(from, key) <= 0 && Arrays.compareUnsigned(key, until) < 0;
+    }
+
+    @Override
+    public int compareTo(Subject other) {
+      return Arrays.compareUnsigned(key, other.key);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Subject subject && Arrays.equals(key, subject.key);
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
 
   private CatalogKeys() {}
 

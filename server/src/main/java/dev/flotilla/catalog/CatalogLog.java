@@ -1,9 +1,17 @@
 package dev.flotilla.catalog;
 
 import static com.google.common.base.Preconditions.checkState;
+import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
+import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Buffer;
+import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.WireReader;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
@@ -15,13 +23,16 @@ import dev.flotilla.wire.feed.Inventory;
 import dev.flotilla.wire.feed.LogHeader;
 import dev.flotilla.wire.feed.Position;
 import dev.flotilla.wire.feed.Pruning;
+import dev.flotilla.wire.feed.Stretch;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,22 +44,26 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * <p>Published entries never change, and each is folded into the {@link CatalogMap} in the batch
- * that publishes it. The heap holds only the tail and one tally for each shard.
+ * that publishes it. The heap holds only the last seconds' entries, and one tally for each shard.
  */
 public final class CatalogLog {
   /** Format 1 had no {@code LastEntries}, repeats or pruning, and is read as it is. */
   private static final int FORMAT = 2;
 
-  private static final byte[] NOTHING = {};
+  /** From this level on, a log uses {@link RecentDeletes}, and blocks in its {@link ShardIndex}. */
+  private static final int FEWER_KEYS_LEVEL = 6;
 
   /** Tallies are stored only this seldom. A start counts the entries since then again. */
   private static final int MAX_UNTALLIED_ENTRIES = 32_000;
 
   private final Loop loop;
+  private final FleetLevel level;
   private final Store store;
   private final Space space;
   private final Tail tail = new Tail();
   private final Tallies tallies;
+  private final ShardIndex index;
+  private final RecentDeletes deletes;
   private final CatalogMap map;
   private final LogHeader.Builder header;
   private Consumer<Entry> listener = _ -> {};
@@ -63,11 +78,17 @@ public final class CatalogLog {
     checkState(header.getFormat() <= FORMAT, "the catalog on disk is from a later release");
     header.setFormat(FORMAT);
     this.tallies = new Tallies(store, space);
-    this.map = new CatalogMap(context, space, tail);
+    this.level = context.level();
+    this.index = new ShardIndex(loop, space);
+    this.deletes = new RecentDeletes(space);
+    this.map = new CatalogMap(context, space, tail, deletes);
     this.publishedAtNanos = loop.nanoTime();
     if (header.getUntallied() != 0) {
       scan(header.getUntallied() - 1, published().getSequence(), Integer.MAX_VALUE)
           .forEach(tallies::count);
+    }
+    if (header.getFirstBlock() != 0) {
+      recallLastEntries();
     }
     scan(header.getPublished().getSequence(), Long.MAX_VALUE - 1, Integer.MAX_VALUE)
         .forEach(entry -> tail.add(new Tail.Item(entry)));
@@ -95,6 +116,10 @@ public final class CatalogLog {
     return last == null ? published() : CatalogPositions.of(last);
   }
 
+  public int tailLength() {
+    return tail.size();
+  }
+
   public Horizon horizon() {
     return header.getHorizon();
   }
@@ -103,6 +128,11 @@ public final class CatalogLog {
   public long clockMillis() {
     return header.getPublishedClockMillis()
         + TimeUnit.NANOSECONDS.toMillis(loop.nanoTime() - publishedAtNanos);
+  }
+
+  /** The map may no longer show the deletes up to this entry. */
+  long forgottenDeletes() {
+    return Math.max(map.delivered(), horizon().getTrimmed());
   }
 
   /** False in the middle of a copy, when the map may show what never was at any one time. */
@@ -160,14 +190,19 @@ public final class CatalogLog {
   public List<Entry> entries(long after, long through, int limit) {
     long published = published().getSequence();
     List<Entry> entries = scan(after, Math.min(through, published), limit);
-    for (Tail.Item item : tail.after(after)) {
-      Entry entry = item.entry();
-      if (entries.size() == limit || entry.getSequence() > through) {
-        break;
-      }
-      entries.add(entry);
+    for (Tail.Item item : Iterables.limit(tail.between(after, through), limit - entries.size())) {
+      entries.add(item.entry());
     }
     return entries;
+  }
+
+  /** The entries past {@code after}, up to {@code through}, as an encoded {@link Stretch}. */
+  public ByteString stretch(long after, long through) {
+    Buffer stretch = new Buffer();
+    Consumer<byte[]> add = entry -> WireWriter.bytes(stretch, Stretch.ENTRIES_FIELD_NUMBER, entry);
+    scan(after, Math.min(through, published().getSequence()), Integer.MAX_VALUE, add);
+    tail.between(after, through).forEach(item -> add.accept(item.encoded()));
+    return stretch.toByteString();
   }
 
   /**
@@ -176,23 +211,25 @@ public final class CatalogLog {
    */
   public List<Entry> entriesOf(int shard, long after, int limit) {
     List<Entry> entries = new ArrayList<>();
-    long last = tallies.of(shard).getLast();
-    if (after >= last) {
+    long last = tallies.last(shard);
+    if (after >= last || limit == 0) {
       return entries;
     }
-    long previous = after;
-    try (View.Scan scan =
-        store.scan(
-            space, CatalogKeys.inShard(shard, after + 1), CatalogKeys.inShard(shard, last + 1))) {
-      while (entries.size() < limit && scan.next()) {
-        Entry entry = entry(CatalogKeys.sequenceOf(scan.key()));
-        checkState(entry != null, "shard %s lists an entry that the log lacks", shard);
-        long named = entry.getPreviousInShard();
-        boolean trimmed = named > previous && named <= horizon().getTrimmed();
-        entries.add(trimmed ? entry.toBuilder().setPreviousInShard(previous).build() : entry);
-        previous = entry.getSequence();
-      }
-    }
+    index.forEach(
+        store,
+        shard,
+        after,
+        last,
+        sequence -> {
+          Entry entry = entry(sequence);
+          if (ShardIndex.isThere(entry, sequence, horizon())) {
+            long previous = entries.isEmpty() ? after : entries.getLast().getSequence();
+            long named = requireNonNull(entry).getPreviousInShard();
+            boolean trimmed = named > previous && named <= horizon().getTrimmed();
+            entries.add(trimmed ? entry.toBuilder().setPreviousInShard(previous).build() : entry);
+          }
+          return entries.size() < limit;
+        });
     return entries;
   }
 
@@ -201,26 +238,41 @@ public final class CatalogLog {
    * disagree, and publishes as far as that log vouches for. False if the logs do not join.
    */
   public boolean accept(Position previous, List<Entry> entries, long published) {
+    return acceptItems(previous, Lists.transform(entries, Tail.Item::new), published);
+  }
+
+  /** The same for an encoded {@link Stretch}, whose bytes go to the disk as they are. */
+  public boolean accept(Position previous, ByteString stretch, long published) {
+    List<Tail.Item> items = new ArrayList<>();
+    WireReader entries = new WireReader().open(Buffer.wrap(stretch.toByteArray()));
+    while (entries.next(Stretch.ENTRIES_FIELD_NUMBER)) {
+      byte[] encoded = Arrays.copyOfRange(entries.array(), entries.from(), entries.until());
+      items.add(new Tail.Item(Records.parse(Entry.parser(), encoded), encoded));
+    }
+    return acceptItems(previous, items, published);
+  }
+
+  private boolean acceptItems(Position previous, List<Tail.Item> items, long published) {
     if (!holds(previous)) {
       return false;
     }
     Batch batch = new Batch();
     long agreed = previous.getSequence();
     long last = last().getSequence();
-    for (Entry entry : entries) {
-      long sequence = entry.getSequence();
+    for (Tail.Item item : items) {
+      long sequence = item.sequence();
       checkState(
           sequence == agreed + 1 || sequence <= horizon().getTrimmed() + 1,
           "the feed has a gap before entry %s",
           sequence);
-      if (sequence > last || !holds(CatalogPositions.of(entry))) {
+      if (sequence > last || !holds(CatalogPositions.of(item.entry()))) {
         if (sequence <= published().getSequence()) {
           return false;
         }
         if (sequence <= last) {
           truncate(agreed, batch);
         }
-        add(entry, batch);
+        add(item, batch);
         last = sequence;
       }
       agreed = sequence;
@@ -261,6 +313,8 @@ public final class CatalogLog {
     header.clear().setFormat(FORMAT).setHorizon(horizon).setFloor(floor);
     tail.removeAfter(0);
     tallies.clear();
+    index.clear();
+    deletes.beginAt(Long.MAX_VALUE);
     map.clear();
     write(new Batch().deleteRange(space, CatalogKeys.FIRST, CatalogKeys.END));
   }
@@ -296,9 +350,8 @@ public final class CatalogLog {
     for (Entry entry : scan(pruning.getThrough(), through, Integer.MAX_VALUE)) {
       long sequence = entry.getSequence();
       if (!kept.test(sequence)) {
-        batch
-            .delete(space, CatalogKeys.entry(sequence))
-            .delete(space, CatalogKeys.inShard(entry.getShard(), sequence));
+        batch.delete(space, CatalogKeys.entry(sequence));
+        index.remove(entry.getShard(), sequence, batch);
         map.remove(entry, batch);
         tallies.uncount(entry);
         continue;
@@ -313,12 +366,14 @@ public final class CatalogLog {
     if (through == published().getSequence()) {
       header.clearPruning();
     }
+    index.tidy(store, batch);
     saveTallies(batch);
     write(batch);
   }
 
   public CatalogSnapshot snapshot() {
-    return new CatalogSnapshot(store.snapshot(), space, published().getSequence());
+    return new CatalogSnapshot(
+        store.snapshot(), space, published().getSequence(), horizon(), index.copy());
   }
 
   /**
@@ -345,15 +400,19 @@ public final class CatalogLog {
   /** Moves a pass on to {@code through}, over these entries. They must have been delivered. */
   public void sweep(Sweep sweep, List<Entry> entries, long through) {
     Batch batch = new Batch();
+    LongStream.Builder obsolete = LongStream.builder();
     for (Entry entry : entries) {
       for (long sequence : sweep.obsolete(entry)) {
-        batch.delete(space, CatalogKeys.entry(sequence));
+        obsolete.add(sequence);
         if (entry.getShard() != 0) {
-          batch.delete(space, CatalogKeys.inShard(Changes.shardOfObsolete(entry), sequence));
+          index.remove(Changes.shardOfObsolete(entry), sequence, batch);
         }
       }
       map.forget(sweep, entry, batch);
     }
+    // The store takes keys most quickly in their order.
+    obsolete.build().sorted().forEach(sequence -> batch.delete(space, CatalogKeys.entry(sequence)));
+    index.tidy(store, batch);
     if (through >= header.getUntallied()) {
       saveTallies(batch);
     }
@@ -361,11 +420,38 @@ public final class CatalogLog {
     write(batch);
   }
 
-  private void add(Entry entry, Batch batch) {
-    Tail.Item item = new Tail.Item(entry);
+  /** Writes what sweeps have put off. Call it now and then, in case no more of them come. */
+  void tidy() {
+    Batch batch = new Batch();
+    index.tidy(store, batch);
+    if (!batch.isEmpty()) {
+      store.write(batch);
+    }
+  }
+
+  /** Reads again what the index and the map keep only in memory. */
+  private void recallLastEntries() {
+    long published = published().getSequence();
+    long lastBlock = index.useBlocks(header.getFirstBlock(), published);
+    deletes.beginAt(header.getFirstUnstoredDelete());
+    long firstDelete = Math.max(deletes.first(), forgottenDeletes() + 1);
+    Consumer<byte[]> recall =
+        encoded -> {
+          Entry entry = Records.parse(Entry.parser(), encoded);
+          if (entry.getSequence() >= lastBlock) {
+            index.add(entry.getShard(), entry.getSequence(), new Batch());
+          }
+          if (entry.getSequence() >= firstDelete) {
+            deletes.onPublished(new Tail.Item(entry, encoded));
+          }
+        };
+    scan(Math.min(lastBlock, firstDelete) - 1, published, Integer.MAX_VALUE, recall);
+  }
+
+  private void add(Tail.Item item, Batch batch) {
     tail.add(item);
-    batch.put(space, CatalogKeys.entry(entry.getSequence()), item.encoded());
-    listener.accept(entry);
+    batch.put(space, CatalogKeys.entry(item.sequence()), item.encoded());
+    listener.accept(item.entry());
   }
 
   private void truncate(long after, Batch batch) {
@@ -376,13 +462,17 @@ public final class CatalogLog {
 
   private List<Tail.Item> publish(long through, Batch batch) {
     List<Tail.Item> items = tail.removeThrough(through);
+    if (!items.isEmpty() && header.getFirstBlock() == 0 && level.get() >= FEWER_KEYS_LEVEL) {
+      long first = items.getFirst().sequence();
+      header.setFirstBlock(first);
+      index.useBlocks(first, first);
+      deletes.beginAt(first);
+    }
     for (Tail.Item item : items) {
       Entry entry = item.entry();
       map.apply(item, horizon(), batch);
       tallies.count(entry);
-      if (entry.getShard() != 0) {
-        batch.put(space, CatalogKeys.inShard(entry.getShard(), entry.getSequence()), NOTHING);
-      }
+      index.add(entry.getShard(), entry.getSequence(), batch);
     }
     if (!items.isEmpty()) {
       Entry last = items.getLast().entry();
@@ -405,19 +495,27 @@ public final class CatalogLog {
   }
 
   private void write(Batch batch) {
+    if (header.getFirstBlock() != 0) {
+      deletes.settle(forgottenDeletes(), published().getSequence(), batch);
+      header.setFirstUnstoredDelete(deletes.first());
+    }
     store.write(batch.put(space, CatalogKeys.HEADER, header.build().toByteArray()));
   }
 
   private List<Entry> scan(long after, long through, int limit) {
     List<Entry> entries = new ArrayList<>();
+    scan(after, through, limit, encoded -> entries.add(Records.parse(Entry.parser(), encoded)));
+    return entries;
+  }
+
+  private void scan(long after, long through, int limit, Consumer<byte[]> action) {
     if (after < through) {
       try (View.Scan scan =
           store.scan(space, CatalogKeys.entry(after + 1), CatalogKeys.entry(through + 1))) {
-        while (entries.size() < limit && scan.next()) {
-          entries.add(Records.parse(Entry.parser(), scan.value()));
+        for (int count = 0; count < limit && scan.next(); count++) {
+          action.accept(scan.value());
         }
       }
     }
-    return entries;
   }
 }

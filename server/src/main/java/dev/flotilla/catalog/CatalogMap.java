@@ -24,29 +24,74 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The last entry about each account, group, name and shard. A delete stays until it is trimmed.
+ * The last entry about each account, group, name and shard. A delete stays at least until its shard
+ * has committed it, and at most until it is trimmed.
  *
  * <p>Reads see the log's tail too, because an entry can be acknowledged before any replica knows
  * that it is published. The exceptions say so.
  */
 public final class CatalogMap {
+  /** What a create or a delete is about. Its key may be empty. */
+  public record Call(long account, String name, ByteString requestKey) {}
+
+  /** The last entry about a call's name, and the one that its key has made. */
+  public record Precedents(@Nullable Entry latest, @Nullable Entry first) {}
+
+  private final class ReadAhead {
+    private final Call call;
+    private final long appended;
+    private final byte[] name;
+    private final byte[] key;
+    private final boolean wasInMemory;
+
+    ReadAhead(Call call, long appended) {
+      this.call = call;
+      this.appended = appended;
+      this.name = CatalogKeys.database(call.account(), call.name());
+      this.key = CatalogKeys.request(call.requestKey());
+      this.wasInMemory = isInTail() || deletes.of(name) != null;
+    }
+
+    /** For any thread. */
+    Supplier<Precedents> read() {
+      Precedents stored =
+          new Precedents(subjects.stored(name), hasKey() ? subjects.stored(key) : null);
+      return () -> wasInMemory || applied > appended || isInTail() ? precedents(call) : stored;
+    }
+
+    private boolean isInTail() {
+      return tail.latest(name, null) != null || (hasKey() && tail.latest(key, null) != null);
+    }
+
+    private boolean hasKey() {
+      return !call.requestKey().isEmpty();
+    }
+  }
+
   private final NodeContext context;
   private final Space space;
   private final Tail tail;
+  private final RecentDeletes deletes;
   private final Subjects subjects;
   private final AccountMap accounts;
   private final PublishedAccounts publishedAccounts;
   private final TreeMap<Integer, Entry> placements = new TreeMap<>();
   private final FleetMap fleet;
+
+  /** The last entry that has been folded in since this node started, or 0. */
+  private long applied;
+
   private long placementsVersion;
   private long delivered;
   private long trimmable;
   private long backedUp;
 
-  CatalogMap(NodeContext context, Space space, Tail tail) {
+  CatalogMap(NodeContext context, Space space, Tail tail, RecentDeletes deletes) {
+    this.deletes = deletes;
     this.context = context;
     this.space = space;
     this.tail = tail;
@@ -92,7 +137,9 @@ public final class CatalogMap {
 
   /** Whether the last entry about any of an account's names is {@code wanted}. */
   public boolean hasName(long account, Predicate<Entry> wanted) {
-    return !subjects.range(CatalogKeys.database(account, ""), wanted, 1).isEmpty();
+    byte[] prefix = CatalogKeys.database(account, "");
+    return !subjects.range(prefix, wanted, 1).isEmpty()
+        || deletes.within(prefix, Key.after(prefix)).anyMatch(wanted);
   }
 
   /** The published entries of the accounts that are being deleted. */
@@ -112,7 +159,26 @@ public final class CatalogMap {
 
   /** The last entry about a name. */
   public @Nullable Entry database(long account, String name) {
-    return subjects.latest(CatalogKeys.database(account, name));
+    byte[] subject = CatalogKeys.database(account, name);
+    Entry unpublished = tail.latest(subject, null);
+    return unpublished != null ? unpublished : published(subject);
+  }
+
+  /**
+   * Reads the last entries about names, and those of requests' keys, in the background. Each result
+   * is for the loop, and gives what {@link #database} and {@link #request} would at that time.
+   */
+  public CompletableFuture<List<Supplier<Precedents>>> readAhead(List<Call> calls) {
+    // Entries that are appended from now on are still in the tail for a while, and so are seen.
+    long appended = tail.last() == null ? applied : tail.last().getSequence();
+    List<ReadAhead> reads = calls.stream().map(call -> new ReadAhead(call, appended)).toList();
+    return context.offload(() -> reads.stream().map(ReadAhead::read).toList());
+  }
+
+  public Precedents precedents(Call call) {
+    return new Precedents(
+        database(call.account(), call.name()),
+        call.requestKey().isEmpty() ? null : request(call.requestKey()));
   }
 
   /** Completes once {@link #database} need not wait for the disk to answer for these names. */
@@ -163,7 +229,7 @@ public final class CatalogMap {
     if (Arrays.compareUnsigned(from, until) >= 0) {
       return CompletableFuture.completedFuture(List.of());
     }
-    SortedMap<byte[], Entry> unpublished = new TreeMap<>(tail.subjects().subMap(from, until));
+    SortedMap<byte[], Entry> unpublished = tail.subjects(from, until);
     long tailStart = tail.firstSequence();
     Predicate<Entry> wanted =
         it ->
@@ -259,11 +325,13 @@ public final class CatalogMap {
     Entry entry = item.entry();
     byte[] value = item.encoded();
     boolean gone = Changes.leavesNothing(entry) && entry.getSequence() <= horizon.getTrimmed();
-    for (byte[] subject : item.subjects()) {
-      if (gone) {
-        batch.delete(space, subject);
+    applied = entry.getSequence();
+    deletes.onPublished(item);
+    for (CatalogKeys.Subject subject : item.subjects()) {
+      if (gone || deletes.takes(entry)) {
+        batch.delete(space, subject.key());
       } else {
-        batch.put(space, subject, value);
+        batch.put(space, subject.key(), value);
       }
     }
     if (!entry.getRequestKey().isEmpty() && entry.getSequence() > horizon.getExpired()) {
@@ -275,7 +343,7 @@ public final class CatalogMap {
 
   /** Drops the subjects of a trimmed delete, and the request key of an expired entry. */
   void forget(Sweep sweep, Entry entry, Batch batch) {
-    if (sweep == Sweep.TRIM && Changes.leavesNothing(entry)) {
+    if (sweep == Sweep.TRIM && Changes.leavesNothing(entry) && !deletes.takes(entry)) {
       dropSubjects(entry, batch);
     } else if (sweep == Sweep.EXPIRE && !entry.getRequestKey().isEmpty()) {
       drop(CatalogKeys.request(entry.getRequestKey()), entry, batch);
@@ -313,8 +381,9 @@ public final class CatalogMap {
     return stored != null && stored.getSequence() == entry.getSequence();
   }
 
-  @Nullable Entry stored(byte[] subject) {
-    return subjects.stored(subject);
+  @Nullable Entry published(byte[] subject) {
+    Entry delete = deletes.of(subject);
+    return delete != null ? delete : subjects.stored(subject);
   }
 
   void clear() {

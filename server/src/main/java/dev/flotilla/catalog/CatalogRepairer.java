@@ -59,13 +59,12 @@ public final class CatalogRepairer {
   }
 
   /**
-   * There is no verdict once this log has been trimmed past the sample's time, since it might then
-   * have forgotten a later delete.
+   * There is no verdict once the map might have forgotten a delete from after the sample's time.
    */
   private boolean canJudge(Sample sample) {
     return log.isWhole()
         && log.published().getSequence() >= sample.getThrough()
-        && log.horizon().getTrimmed() <= sample.getAsOf();
+        && log.forgottenDeletes() <= sample.getAsOf();
   }
 
   /** The log has gone on since the snapshot, so each discrepancy is judged again. */
@@ -96,8 +95,11 @@ public final class CatalogRepairer {
       batch.put(space, CatalogKeys.entry(entry.getSequence()), entry.toByteArray());
     }
     for (byte[] subject : CatalogKeys.subjects(entry)) {
-      Entry stored = log.map().stored(subject);
-      if (stored == null || (stored.getSequence() <= asOf && !stored.equals(entry))) {
+      Entry stored = log.map().published(subject);
+      if (stored != null && stored.getSequence() > asOf) {
+        break; // A later entry has decided the other subjects too.
+      }
+      if (!entry.equals(stored)) {
         batch.put(space, subject, entry.toByteArray());
       }
     }
@@ -110,7 +112,7 @@ public final class CatalogRepairer {
   private void remove(Entry suspect) {
     Batch batch = new Batch();
     for (byte[] subject : CatalogKeys.subjects(suspect)) {
-      if (suspect.equals(log.map().stored(subject))) {
+      if (suspect.equals(log.map().published(subject))) {
         batch.delete(space, subject);
       }
     }

@@ -11,6 +11,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.feed.Horizon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -19,9 +20,14 @@ public final class CatalogSnapshot implements AutoCloseable {
   private final Store.Snapshot snapshot;
   private final Space space;
   private final long published;
+  private final ShardIndex index;
+  private final Horizon horizon;
   private long given;
 
-  CatalogSnapshot(Store.Snapshot snapshot, Space space, long published) {
+  CatalogSnapshot(
+      Store.Snapshot snapshot, Space space, long published, Horizon horizon, ShardIndex index) {
+    this.horizon = horizon;
+    this.index = index;
     this.snapshot = snapshot;
     this.space = space;
     this.published = published;
@@ -43,14 +49,18 @@ public final class CatalogSnapshot implements AutoCloseable {
   /** All entries of one shard. */
   public List<Entry> entriesOf(int shard) {
     List<Entry> entries = new ArrayList<>();
-    try (View.Scan scan =
-        snapshot.scan(
-            space, CatalogKeys.inShard(shard, 0), CatalogKeys.inShard(shard, published + 1))) {
-      while (scan.next()) {
-        byte[] key = CatalogKeys.entry(CatalogKeys.sequenceOf(scan.key()));
-        entries.add(requireNonNull(Records.get(snapshot, space, key, Entry.parser())));
-      }
-    }
+    index.forEach(
+        snapshot,
+        shard,
+        0,
+        published,
+        sequence -> {
+          Entry entry = Records.get(snapshot, space, CatalogKeys.entry(sequence), Entry.parser());
+          if (ShardIndex.isThere(entry, sequence, horizon)) {
+            entries.add(requireNonNull(entry));
+          }
+          return true;
+        });
     return entries;
   }
 

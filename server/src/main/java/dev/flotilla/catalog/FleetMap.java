@@ -30,7 +30,7 @@ public final class FleetMap {
 
   /** The last entry about a node, published or not. */
   public @Nullable Entry node(String name) {
-    return tail.subjects().getOrDefault(CatalogKeys.node(name), nodes.get(name));
+    return tail.latest(CatalogKeys.node(name), nodes.get(name));
   }
 
   /** The published records that are newer than {@code sequence}, oldest first. */
@@ -40,12 +40,12 @@ public final class FleetMap {
 
   /** The last entry about voters, published or not. A new fleet has none. */
   public @Nullable Entry voters() {
-    return tail.subjects().getOrDefault(CatalogKeys.VOTERS, publishedVoters);
+    return tail.latest(CatalogKeys.VOTERS, publishedVoters);
   }
 
   /** The last entry about the fleet's level, published or not. */
   public @Nullable Entry level() {
-    return tail.subjects().getOrDefault(CatalogKeys.LEVEL, publishedLevel);
+    return tail.latest(CatalogKeys.LEVEL, publishedLevel);
   }
 
   /** Until the first sequencer has recorded them, the voters are those of the fleet file. */

@@ -10,6 +10,7 @@ import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.catalog.Quorum;
 import dev.flotilla.wire.catalog.Voters;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -116,8 +117,18 @@ public record Quorums(List<Quorum> all) {
     return all.stream().anyMatch(each -> each.getVotersList().contains(replica));
   }
 
+  /** The sequencer asks this for every call. */
   public boolean canWrite(Predicate<String> takesPart) {
-    return all.stream().allMatch(each -> count(each, takesPart) >= each.getWrite());
+    for (Quorum each : all) {
+      int lacking = each.getWrite();
+      for (int i = 0; lacking > 0 && i < each.getVotersCount(); i++) {
+        lacking -= takesPart.test(each.getVoters(i)) ? 1 : 0;
+      }
+      if (lacking > 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public boolean canRead(Predicate<String> takesPart) {
@@ -132,7 +143,9 @@ public record Quorums(List<Quorum> all) {
   public long written(ToLongFunction<String> progress) {
     long written = Long.MAX_VALUE;
     for (Quorum each : all) {
-      long[] sorted = each.getVotersList().stream().mapToLong(progress).sorted().toArray();
+      long[] sorted = new long[each.getVotersCount()];
+      Arrays.setAll(sorted, i -> progress.applyAsLong(each.getVoters(i)));
+      Arrays.sort(sorted);
       written = Math.min(written, sorted[sorted.length - each.getWrite()]);
     }
     return written;

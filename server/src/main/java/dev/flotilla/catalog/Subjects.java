@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The last entry about each subject: the published ones on disk, with a tail laid over them. */
 record Subjects(Store store, Space space, Tail tail) {
   @Nullable Entry latest(byte[] subject) {
-    Entry unpublished = tail.subjects().get(subject);
+    Entry unpublished = tail.latest(subject, null);
     return unpublished != null ? unpublished : stored(subject);
   }
 
@@ -31,7 +31,7 @@ record Subjects(Store store, Space space, Tail tail) {
 
   List<Entry> range(byte[] from, byte[] until, Predicate<Entry> wanted, int limit) {
     try (View.Scan scan = store.scan(space, from, until)) {
-      return merge(scan, tail.subjects().subMap(from, until), wanted, limit);
+      return merge(scan, tail.subjects(from, until), wanted, limit);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.flotilla.catalog;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
@@ -7,40 +8,68 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.LastEntries;
 import dev.flotilla.wire.feed.ShardTally;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
 import java.nio.ByteBuffer;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.TreeSet;
 
 /** For each shard, what its published entries add up to. */
 public final class Tallies {
   /** The shards in one {@link LastEntries}, which then takes at most 15 KiB. */
   private static final int BLOCK_SHARDS = 1_000;
 
+  private static final class Tally {
+    long last;
+    long digest;
+    long databases;
+    boolean isSaved;
+
+    ShardTally toRecord() {
+      return ShardTally.newBuilder()
+          .setLast(last)
+          .setDigest(digest)
+          .setDatabases(databases)
+          .build();
+    }
+  }
+
   private final Space space;
-  private final TreeMap<Integer, ShardTally> byShard = new TreeMap<>();
-  private final TreeSet<Integer> unsaved = new TreeSet<>();
+  private final IntObjectMap<Tally> byShard = new IntObjectHashMap<>();
+  private final Tally none = new Tally();
+  private long databases;
 
   Tallies(View view, Space space) {
     this.space = space;
     try (View.Scan scan = view.scanPrefix(space, CatalogKeys.TALLIES)) {
       while (scan.next()) {
         int shard = ByteBuffer.wrap(scan.key()).getInt(CatalogKeys.TALLIES.length);
-        byShard.put(shard, Records.parse(ShardTally.parser(), scan.value()));
+        ShardTally stored = Records.parse(ShardTally.parser(), scan.value());
+        Tally tally = change(shard, stored.getDigest(), stored.getDatabases());
+        tally.last = stored.getLast();
+        tally.isSaved = true;
       }
     }
   }
 
   public ShardTally of(int shard) {
-    return byShard.getOrDefault(shard, ShardTally.getDefaultInstance());
+    return find(shard).toRecord();
+  }
+
+  /** The sequence number of a shard's last entry, or 0. */
+  public long last(int shard) {
+    return find(shard).last;
+  }
+
+  public long databases(int shard) {
+    return find(shard).databases;
   }
 
   /** The shards that have ever had an entry. */
   public SortedMap<Integer, ShardTally> all() {
-    return Collections.unmodifiableSortedMap(byShard);
+    return new TreeMap<>(Maps.transformValues(byShard, Tally::toRecord));
   }
 
   /** The records that keep these shards' last entries, whatever is trimmed. */
@@ -56,7 +85,7 @@ public final class Tallies {
   }
 
   public long databases() {
-    return byShard.values().stream().mapToLong(ShardTally::getDatabases).sum();
+    return databases;
   }
 
   void count(Entry entry) {
@@ -67,22 +96,17 @@ public final class Tallies {
       restoreLastEntries(
           entry.getLastEntries().getShardsList(), entry.getLastEntries().getLastInShardList());
     } else if (entry.getShard() != 0) {
-      ShardTally before = of(entry.getShard());
-      set(
-          entry.getShard(),
-          ShardTally.newBuilder()
-              .setLast(entry.getSequence())
-              .setDigest(before.getDigest() ^ Changes.digestChange(entry))
-              .setDatabases(before.getDatabases() + Changes.countChange(entry)));
+      Tally tally =
+          change(entry.getShard(), Changes.digestChange(entry), Changes.countChange(entry));
+      tally.last = entry.getSequence();
     }
   }
 
   /** A copy of a compacted log never sees a shard's last entry if that was a trimmed delete. */
   private void restoreLastEntries(List<Integer> shards, List<Long> lasts) {
     for (int i = 0; i < shards.size(); i++) {
-      ShardTally tally = of(shards.get(i));
-      if (lasts.get(i) > tally.getLast()) {
-        set(shards.get(i), tally.toBuilder().setLast(lasts.get(i)));
+      if (lasts.get(i) > last(shards.get(i))) {
+        change(shards.get(i), 0, 0).last = lasts.get(i);
       }
     }
   }
@@ -90,29 +114,39 @@ public final class Tallies {
   /** Undoes {@link #count}, but for the shard's last entry. */
   void uncount(Entry entry) {
     if (entry.getShard() != 0) {
-      ShardTally before = of(entry.getShard());
-      set(
-          entry.getShard(),
-          before.toBuilder()
-              .setDigest(before.getDigest() ^ Changes.digestChange(entry))
-              .setDatabases(before.getDatabases() - Changes.countChange(entry)));
+      change(entry.getShard(), Changes.digestChange(entry), -Changes.countChange(entry));
     }
-  }
-
-  private void set(int shard, ShardTally.Builder tally) {
-    byShard.put(shard, tally.build());
-    unsaved.add(shard);
   }
 
   void save(Batch batch) {
-    for (int shard : unsaved) {
-      batch.put(space, CatalogKeys.tally(shard), of(shard).toByteArray());
-    }
-    unsaved.clear();
+    byShard.forEach((shard, tally) -> {
+      if (!tally.isSaved) {
+        batch.put(space, CatalogKeys.tally(shard), tally.toRecord().toByteArray());
+        tally.isSaved = true;
+      }
+    });
   }
 
   void clear() {
     byShard.clear();
-    unsaved.clear();
+    databases = 0;
+  }
+
+  private Tally find(int shard) {
+    Tally tally = byShard.get(shard);
+    return tally == null ? none : tally;
+  }
+
+  private Tally change(int shard, long digest, long more) {
+    Tally tally = byShard.get(shard);
+    if (tally == null) {
+      tally = new Tally();
+      byShard.put(shard, tally);
+    }
+    tally.digest ^= digest;
+    tally.databases += more;
+    tally.isSaved = false;
+    databases += more;
+    return tally;
   }
 }

@@ -19,10 +19,10 @@ public final class Trimmer {
   /** The longest wait for an entry to come of age, since the feed's clock can leap. */
   private static final Duration LONG_PAUSE = Duration.ofSeconds(10);
 
-  private static final Duration BUSY_PAUSE = Duration.ofNanos(600_000);
+  private static final Duration BUSY_PAUSE = Duration.ofMillis(1);
 
-  /** About half a millisecond of the loop. */
-  private static final int STEP_SEQUENCES = 32;
+  /** Under half a millisecond of the loop, or four times that if its deletes are in the map. */
+  private static final int STEP_SEQUENCES = 128;
 
   /** Some hundred MB, like a shard's log. */
   private static final long MOST_FOR_BACKUP = 1_000_000;
@@ -100,6 +100,9 @@ public final class Trimmer {
    * over removed keys takes time too.
    */
   private void step(Sweep sweep) {
+    if (sweep == Sweep.EXPIRE) {
+      log.tidy();
+    }
     Horizon horizon = log.horizon();
     long cursor = sweep.cursor(horizon);
     long through = Math.min(limit(sweep, horizon), cursor + STEP_SEQUENCES);

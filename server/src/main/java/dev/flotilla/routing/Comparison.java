@@ -77,7 +77,7 @@ final class Comparison {
 
   /** A delete past the cursor is on its way. One before it has been missed. */
   private void explainByDeletes(Set<Route> unexplained, long cursor) {
-    Entry entry = log.entry(log.tallies().of(shard).getLast());
+    Entry entry = log.entry(log.tallies().last(shard));
     for (int i = 0; entry != null && !unexplained.isEmpty() && i < MAX_SEARCH_ENTRIES; i++) {
       if (entry.hasDatabaseDeleted()
           && unexplained.remove(entry.getDatabaseDeleted().getRoute())

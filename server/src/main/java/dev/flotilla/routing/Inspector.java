@@ -82,7 +82,7 @@ final class Inspector {
   }
 
   private void onPage(Comparison comparison, String leader, ObjectPage page) {
-    if (!log.isWhole() || log.tallies().of(comparison.shard()).getLast() < page.getCursor()) {
+    if (!log.isWhole() || log.tallies().last(comparison.shard()) < page.getCursor()) {
       busy = false;
     } else if (comparison.compare(page) && findings(comparison.drift()) < MAX_FINDINGS) {
       fetch(comparison, leader);

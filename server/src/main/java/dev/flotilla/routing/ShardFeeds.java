@@ -32,7 +32,7 @@ public final class ShardFeeds {
    */
   public static CompletableFuture<ShardFeed> read(
       NodeContext context, CatalogLog log, FeedQuery query, Entry placed) {
-    long last = log.tallies().of(query.getShard()).getLast();
+    long last = log.tallies().last(query.getShard());
     CatalogSnapshot snapshot = log.snapshot();
     return context.offload(() -> {
       try (snapshot) {
@@ -62,7 +62,7 @@ public final class ShardFeeds {
     if (placed == null
         || !log.isWhole()
         || !Shards.mayServe(placed.getPlacement(), query.getEra())
-        || log.tallies().of(query.getShard()).getLast() < query.getAfter()) {
+        || log.tallies().last(query.getShard()) < query.getAfter()) {
       throw Code.UNAVAILABLE.because("the replica does not know that this era may serve");
     }
     Placement shard = placed.getPlacement();

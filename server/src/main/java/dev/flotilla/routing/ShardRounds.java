@@ -153,6 +153,6 @@ final class ShardRounds {
   }
 
   private long cursor(int shard) {
-    return Math.max(cursors.getOrDefault(shard, 0L), log.tallies().of(shard).getLast());
+    return Math.max(cursors.getOrDefault(shard, 0L), log.tallies().last(shard));
   }
 }

@@ -24,7 +24,13 @@ final class VacatedShards {
 
   private static final byte[] NOTHING = {};
 
+  private static final int REMEMBERED = 1 << 16;
+
   private final Store store;
+
+  // Some pairs that are stored, by their hash. Most deletes are in one that was vacated before.
+  private final long[] storedAccounts = new long[REMEMBERED];
+  private final int[] storedShards = new int[REMEMBERED];
 
   VacatedShards(Store store) {
     this.store = store;
@@ -42,9 +48,21 @@ final class VacatedShards {
     Database database = Changes.database(entry);
     boolean neverArrived = entry.hasMoveEnded() && !database.getMoveCalledOff().isEmpty();
     if (!neverArrived) {
-      byte[] key = keyOf(database.getAccount()).int32(left.getShard()).bytes();
-      store.write(new Batch().put(Space.ROUTING, key, NOTHING));
+      add(database.getAccount(), left.getShard());
     }
+  }
+
+  private void add(long account, int shard) {
+    int slot = slotOf(account, shard);
+    if (storedAccounts[slot] != account || storedShards[slot] != shard) {
+      storedAccounts[slot] = account;
+      storedShards[slot] = shard;
+      store.write(new Batch().put(Space.ROUTING, keyOf(account).int32(shard).bytes(), NOTHING));
+    }
+  }
+
+  private static int slotOf(long account, int shard) {
+    return (Long.hashCode(account * 0x9e3779b97f4a7c15L) + shard) & (REMEMBERED - 1);
   }
 
   List<Integer> of(long account) {
@@ -60,7 +78,10 @@ final class VacatedShards {
 
   private void forget(long account) {
     Batch batch = new Batch();
-    of(account).forEach(shard -> batch.delete(Space.ROUTING, keyOf(account).int32(shard).bytes()));
+    for (int shard : of(account)) {
+      batch.delete(Space.ROUTING, keyOf(account).int32(shard).bytes());
+      storedShards[slotOf(account, shard)] = 0;
+    }
     store.write(batch);
   }
 

@@ -13,16 +13,13 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.KnownOld;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
-import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.feed.Append;
 import dev.flotilla.wire.feed.Appended;
 import dev.flotilla.wire.feed.FeedStatus;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.feed.Promise;
-import dev.flotilla.wire.feed.Stretch;
 import dev.flotilla.wire.routing.Placements;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -199,9 +196,9 @@ final class Voter {
   }
 
   private boolean accept(Append append) {
-    List<Entry> entries = Records.parse(Stretch.parser(), append.getStretch()).getEntriesList();
     boolean accepted =
-        log.isWhole() && log.accept(append.getPrevious(), entries, append.getPublished());
+        log.isWhole()
+            && log.accept(append.getPrevious(), append.getStretch(), append.getPublished());
     if (accepted) {
       acceptedNanos = context.loop().nanoTime();
     }

@@ -9,6 +9,8 @@ import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.AccountMap;
 import dev.flotilla.catalog.CatalogMap;
+import dev.flotilla.catalog.CatalogMap.Call;
+import dev.flotilla.catalog.CatalogMap.Precedents;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.catalog.Generations;
 import dev.flotilla.catalog.Reaches;
@@ -55,6 +57,7 @@ public final class DatabaseCommands {
   private final KeptRefusals refusals;
   private final Suspensions suspensions;
   private final OutpostClosing outposts;
+  private final NameReads reads;
 
   /** By account. An account keeps its ledger shard, so only its deletion makes one stale. */
   private final Cache<Long, @Nullable Integer> ledgerShards =
@@ -74,15 +77,21 @@ public final class DatabaseCommands {
     this.sequencer = sequencer;
     this.chooser = chooser;
     this.moves = moves;
+    this.reads = new NameReads(epoch);
     this.outposts = new OutpostClosing(sequencer.shardFeeder().client());
     this.refusals = new KeptRefusals(map, sequencer);
   }
 
   public void create(AdmittedCall<Database> request, CreateDatabase create) {
+    Call call = new Call(create.getAccount(), create.getName(), keyOf(create));
+    reads.decide(request, call, known -> create(request, create, call.requestKey(), known));
+  }
+
+  private void create(
+      AdmittedCall<Database> request, CreateDatabase create, ByteString key, Precedents known) {
     String name = create.getName();
-    ByteString key = keyOf(create);
-    Entry first = key.isEmpty() ? null : map.request(key);
-    Entry latest = map.database(create.getAccount(), name);
+    Entry first = known.first();
+    Entry latest = known.latest();
     CompletableFuture<Void> settled =
         latest == null ? completedFuture(null) : sequencer.settling(latest);
     CompletableFuture<Void> clock = births.settling();
@@ -273,8 +282,21 @@ public final class DatabaseCommands {
       AdmittedCall<DeletedDatabase> request, DeleteDatabase delete, boolean hasClosedOutposts) {
     String name = delete.getName();
     ByteString key = requestKey("delete", delete.getAccount(), name, delete.getIdempotencyKey());
-    Entry first = key.isEmpty() ? null : map.request(key);
-    Entry latest = map.database(delete.getAccount(), name);
+    reads.decide(
+        request,
+        new Call(delete.getAccount(), name, key),
+        known -> delete(request, delete, hasClosedOutposts, key, known));
+  }
+
+  private void delete(
+      AdmittedCall<DeletedDatabase> request,
+      DeleteDatabase delete,
+      boolean hasClosedOutposts,
+      ByteString key,
+      Precedents known) {
+    String name = delete.getName();
+    Entry first = known.first();
+    Entry latest = known.latest();
     Entry suspension = suspensions.barring(delete.getAccount(), delete.getByTenant());
     Entry basis = suspension == null ? latest : suspension;
     Consumer<Failure> refuse =

@@ -148,7 +148,7 @@ public final class ShardChooser {
   }
 
   private long load(int shard) {
-    return epoch.log.tallies().of(shard).getDatabases();
+    return epoch.log.tallies().databases(shard);
   }
 
   private OptionalInt any(List<Integer> shards, IntPredicate usable) {

@@ -2,7 +2,6 @@ package dev.flotilla.control.sequencer;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.catalog.CatalogLog;
-import dev.flotilla.wire.feed.Stretch;
 
 /** Encodes stretches of the sequencer's log, once for all the streams that are in step. */
 final class EncodedRanges {
@@ -23,11 +22,7 @@ final class EncodedRanges {
     if (after != lastAfter || through != lastThrough) {
       lastAfter = after;
       lastThrough = through;
-      last =
-          Stretch.newBuilder()
-              .addAllEntries(log.entries(after, through, Integer.MAX_VALUE))
-              .build()
-              .toByteString();
+      last = log.stretch(after, through);
     }
     return last;
   }

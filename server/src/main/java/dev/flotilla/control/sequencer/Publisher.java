@@ -176,7 +176,9 @@ public final class Publisher {
     if (held >= opening && held > epoch.log.published().getSequence()) {
       onPublished.accept(epoch.log.publishOwn(held));
     }
-    confirmed.raise(quorums().written(replica -> progress(replica, FeedStream::confirmedRound)));
+    if (confirmed.isAwaited()) {
+      confirmed.raise(quorums().written(replica -> progress(replica, FeedStream::confirmedRound)));
+    }
     if (announced.isAwaited()) {
       announced.raise(quorums().written(replica -> progress(replica, FeedStream::knownPublished)));
     }

@@ -88,7 +88,7 @@ public final class Sequencer {
         change
             .setSequence(sequence)
             .setEpoch(epoch.number)
-            .setPreviousInShard(lastInShard.getOrDefault(shard, log.tallies().of(shard).getLast()))
+            .setPreviousInShard(lastInShard.getOrDefault(shard, log.tallies().last(shard)))
             .setClockMillis(clockMillis())
             .build();
     if (entry.getSerializedSize() > CatalogStore.MAX_BYTES) {

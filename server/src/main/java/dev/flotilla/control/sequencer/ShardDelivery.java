@@ -166,6 +166,6 @@ final class ShardDelivery {
   }
 
   private long lastPublished() {
-    return epoch.log.tallies().of(shard).getLast();
+    return epoch.log.tallies().last(shard);
   }
 }

@@ -12,6 +12,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -32,7 +33,7 @@ public final class ShardFeeder {
   private final ShardClient client;
   private final ShardProbes probes;
   private final ShardObservedCommits observedCommits;
-  private final TreeMap<Integer, ShardDelivery> deliveries = new TreeMap<>();
+  private final Map<Integer, ShardDelivery> deliveries = new HashMap<>();
   private @Nullable Consumer<Database> onUnborn;
 
   ShardFeeder(Epoch epoch, ShardObservedCommits observedCommits) {
