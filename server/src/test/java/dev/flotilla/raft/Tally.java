@@ -19,6 +19,10 @@ public final class Tally implements StateMachine {
   private static final int SLOTS = 40;
 
   public final Member member;
+
+  /** Runs with each command that is applied. */
+  public Runnable onApply = () -> {};
+
   private final History history;
   private int count;
   private long digest;
@@ -91,6 +95,7 @@ public final class Tally implements StateMachine {
   @Override
   public void apply(long index, ByteString command, Batch batch) {
     checkState(!closed, "applied after close");
+    onApply.run();
     batch.put(Space.STATE, slotKey(member.shard(), count % SLOTS), command.toByteArray());
     digest = (digest * 31 + command.hashCode()) * 0x9e3779b97f4a7c15L + index;
     history.onState(++count, digest);

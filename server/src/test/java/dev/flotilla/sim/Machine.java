@@ -178,6 +178,11 @@ public final class Machine {
     clocks.setRate(rate);
   }
 
+  /** The running task has taken this long, by the machine's own clock alone. */
+  public void spend(Duration time) {
+    clocks.lose(-time.toNanos());
+  }
+
   public void jumpWallClock(Duration by) {
     clocks.jumpWall(by);
   }

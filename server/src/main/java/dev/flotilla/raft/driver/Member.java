@@ -50,7 +50,7 @@ import org.slf4j.LoggerFactory;
 public final class Member implements Replica {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
 
-  /** A backlog is read in pieces of this size, since what a slice leaves is read again. */
+  /** A backlog is read in pieces of this size. */
   private static final int READ_BYTES = 16 << 10;
 
   public final Raft raft;
@@ -277,17 +277,17 @@ public final class Member implements Replica {
    * Applies committed entries, for about {@code maxBytes} or {@code maxNanos}, and spills as many
    * if they are in the way. The log must have been written.
    */
-  void apply(int sliceBytes, long sliceNanos, int slices) {
+  void apply(int maxBytes, long maxNanos) {
     align();
     Log log = raft.log;
     if (hasBacklog()) {
-      applyBacklog(slices * sliceBytes, driver.now() + slices * sliceNanos);
+      applyBacklog(maxBytes, driver.now() + maxNanos);
       if (raft.role() instanceof Halted) {
         settle();
       }
     }
     if (log.shouldSpill()) {
-      log.spill(sliceBytes);
+      log.spill(maxBytes);
     }
     if (waiters == null
         && machine != null
@@ -311,14 +311,19 @@ public final class Member implements Replica {
       if (context.store().isCold() && log.applied() >= fetchedThrough) {
         fetchFor(entries);
       }
+      // Finding a spilled piece can take the whole slice, and what is left would be read again.
+      boolean isSpilled = log.isSpilled(log.applied() + 1);
       for (Entry entry : entries) {
         if (machine == null || !isStateUsable() || isFetching) {
           return;
         }
         apply(machine, log.applied() + 1, entry);
-        if (log.applied() < log.commit() && driver.now() > deadline) {
+        if (!isSpilled && driver.now() > deadline) {
           return;
         }
+      }
+      if (driver.now() > deadline) {
+        return;
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.flotilla.raft.driver;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.raft.core.Follower;
 import dev.flotilla.raft.core.Leader;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -207,25 +210,18 @@ public final class RaftDriver {
   }
 
   /**
-   * Each member gets a share of the slice, so a long backlog does not hold up a short one. Queries
-   * wait only for leaders, so no other member gets more slices while a leader has a backlog.
+   * Each member gets a share of the first slice, so a long backlog does not hold up a short one.
    */
   private void applySlice(List<Member> members) {
     int busy = 0;
-    int busyLeaders = 0;
     for (Member member : members) {
       busy += member.hasBacklog() ? 1 : 0;
-      busyLeaders += member.hasBacklog() && member.raft.role() instanceof Leader ? 1 : 0;
     }
     int shares = Math.max(1, busy);
     int bytes = Math.max(1, applyBytes / shares);
     for (Member member : members) {
       boolean hadBacklog = member.hasBacklog();
-      int more = slicesInNextTurn - 1;
-      if (busyLeaders > 0) {
-        more = member.raft.role() instanceof Leader ? more * shares / busyLeaders : 0;
-      }
-      member.apply(bytes, SLICE_NANOS / shares, 1 + more);
+      member.apply(bytes, SLICE_NANOS / shares);
       if (member.hasBacklog()
           || member.raft.log.shouldSpill()
           || (member.raft.role() instanceof Leader leader
@@ -233,8 +229,29 @@ public final class RaftDriver {
         continueLater(member);
       }
     }
+    if (slicesInNextTurn > 1) {
+      applyMore(members, slicesInNextTurn - 1);
+    }
     slicesInNextTurn = 1;
     yieldedNanos = now();
+  }
+
+  /**
+   * Queries wait only for leaders, so those go first. The others get all the time that is left,
+   * since a follower that stays behind fills the memory that the node's logs share.
+   */
+  private void applyMore(List<Member> members, int slices) {
+    long deadline = now() + slices * SLICE_NANOS;
+    Map<Boolean, List<Member>> byLeading =
+        members.stream()
+            .filter(Member::hasBacklog)
+            .collect(partitioningBy(member -> member.raft.role() instanceof Leader));
+    for (List<Member> behind : List.of(byLeading.get(true), byLeading.get(false))) {
+      for (int i = 0; i < behind.size() && now() < deadline; i++) {
+        int bytes = Math.max(1, slices * applyBytes / behind.size());
+        behind.get(i).apply(bytes, (deadline - now()) / (behind.size() - i));
+      }
+    }
   }
 
   private void continueLater(Member member) {

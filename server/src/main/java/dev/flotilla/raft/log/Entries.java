@@ -83,6 +83,10 @@ public final class Entries {
     return firstUnwritten <= lastIndex();
   }
 
+  boolean isSpilled(long index) {
+    return index < firstCached;
+  }
+
   boolean isMemoryTight() {
     return budget.isTight();
   }
@@ -116,7 +120,7 @@ public final class Entries {
   List<Entry> read(long first, long last, int maxBytes) {
     List<Entry> read = new ArrayList<>();
     long bytes = 0;
-    if (first < firstCached) {
+    if (isSpilled(first)) {
       long until = Math.min(last + 1, firstCached);
       try (View.Scan scan =
           store.scan(Space.LOG, RaftKeys.entry(shard, first), RaftKeys.entry(shard, until))) {

@@ -268,6 +268,11 @@ public final class Log {
     return entries.isDiskTight();
   }
 
+  /** Whether the entry would be read from the store's tables. */
+  public boolean isSpilled(long index) {
+    return entries.isSpilled(index);
+  }
+
   public boolean shouldSpill() {
     return entries.shouldSpill();
   }
