@@ -198,6 +198,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Names, packages and modules](structure.md)
 - [The customer's run](customers-run.md)
 - [A thousand nodes, and the last run of forty sites](thousand-nodes.md)
+- [Where the time goes on forty sites](where-the-time-goes.md)
 - [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)
 - [When a follower may give up its state](whole-quorum.md)

@@ -11,3 +11,92 @@ One machine holds [one region](busiest-region.md) at this load, with loopback fo
 4. After this release's changes, what are the waits for ten minutes, beside those of 9219f978 on the same machines? Does the fleet get through the four faults?
 
 The smallest fleet that answers them has a machine for each site and one for the centre. Three sites rehearse the scripts first.
+
+## The first table
+
+This is commit e1f6b6b3 with 6 million databases, on the [machines and with the traffic](../docs/operate/scale.md#the-machines) of the manual. A site had one host and one routing replica, which shared five cores, or four at every eighth site.
+With the centre's four, that is 199. Each figure is from a single run. Waits are in ms, less the least round trip to a database's site, and a request that fails counts as 10 s.
+
+All 368,629,171 answers were right, no confirmed write was missing, and usage was exact.
+
+| | Start | Fill | The brief's load, for 180 s | The target's rates, for 70 s | Every node killed, at the brief's load |
+|---|---|---|---|---|---|
+| What ends it | Every node is ready | 150,000 databases a site | | | A site answers 99% for 5 s |
+| **It took** | **8.9 s** | **387 s** | **92 cores** | **125 cores** | **29 s** |
+| **The limit** | 3 s | 40 s | 15 cores | 30 cores | 4 s |
+| Half of the sites; 90%; the last | 7.4; 7.9; 8.2 s | 356; 378; 387 s | A read's p99: 73; 228; 1,303 | 276; 6259; failed | 20; 25; 29 s |
+| Queries answered | | | All | 99.48% | |
+| A read: typical; slowest 1%; the limit | | | 8.2; 237; 2.1 | 20; 5,734; 2.1 | |
+| A write | | | 13; 375; 2.9 | 43; failed; 2.9 | |
+| A new database, less its round trips | | | 81; 717; 10 | 187; 3,260; 10 | |
+| An empty request | | | 1.9; 98 | 7.4; 440 | |
+| The generator's own lateness | | | 0.2; 73 | 0.3; 4,948 | |
+| **A site's 8 cores, up to the 90%:** | | | | | |
+| Its nodes computed | 1.4 | 2.1 | 2.3 | 3.1 | 3.3 |
+| Of that, the host sent, received and encrypted | | 0.09 | 0.37 | 0.42 | |
+| The machines' network tunnel | 0.1 | 0.3 | 0.6 | 0.6 | 0.4 |
+| The generator | | 0.2 | 0.8 | 1.2 | 0.9 |
+| Taken by other guests | 0.6 | 1.1 | 1.3 | 0.9 | 1.1 |
+| Idle | 5.5 | 4.1 | 2.7 | 1.8 | 2.0 |
+| Its client loops ran; waited for a core | | 0.3; 0.3 | 1.1; 0.9 | 1.5; 1.5 | 0.9; 1.0 |
+| Its disk was busy | 3% | 20% | 22% | 18% | 10% |
+| **Machines waited for** | Their JVMs, then elections and polls across regions | The sequencer, whose loop was full | Wake-ups, and a follower's round trip | The same, and cores at hot sites | The compilers, which took 0.7 cores and wanted 1 more |
+| **The last were last** | Farthest from the centre | Far from the centre, and they lost 2 cores to other guests | They lost 3 to 4.7 cores to other guests | They had the hottest database, or [a backlog](#a-host-that-had-been-late-never-recovered) from it | They had hot databases, or lost cores |
+
+Each thread's running and waiting come from the kernel's scheduler statistics, read every second on every machine. The kinds of work come from profiles of all hosts, taken after each measured span.
+
+| The limit of | How it was counted |
+|---|---|
+| A start | The quickest host listened after 1.8 s. A handshake takes three round trips, and the longest is 310 ms. |
+| The fill | Making a database's schema and rows takes 1.3 ms of SQL, and the sites have 195 cores. |
+| A load's cores | At the hottest site, whose batches are largest, a query took 24 µs of SQL, 15 in the kernel and 5 of HTTP and JSON. A lifecycle adds its 1.3 ms of SQL. |
+| A read; a write | One round trip of 2 ms to a follower, and that CPU. A write adds a sync, which took 0.8 ms. |
+| A new database | Its birth and two writes, each with such a round trip and sync, and its SQL |
+| A restart | A start, and 1 s for elections |
+
+**A typical read is little more than one loaded round trip.** Of its 8.2 ms, an empty request takes 1.9 and an idle round trip 2. Under load a round trip through the tunnel took 3.4 more. That leaves 0.9 for the SQL and for the pause between calls for acks.
+
+**The slowest 1% is set by the machines.** Three of them had 7% of the queries and 41% of the reads over 30 ms. Their generators were starved too, so no hand-over could have helped their own users.
+Nearly every site sends some queries to those three, so even a sound site's p99 was 45 to 70.
+
+**Query links were no trouble.** A host had 157, one from each client loop to each other site, and no packet was dropped. But it sent 12,000 packets a second at either load, of which the tunnel makes 50 µs each.
+At the brief's load it answered 2,200 calls for acks a second, which is one for 2.5 reads.
+
+### Beyond the target
+
+| Queries; lifecycles a second, for 25 s | Answered | A read's p50 | Databases created a second | Nodes' cores |
+|---|---|---|---|---|
+| 375,000; 4,500 | 99.999% | 12 | 4,475 | 110 |
+| 650,000; 7,800 | 97.9% | 57 | 7,561 | 142 |
+| 800,000; 9,600 | 96.3% | 375 | 8,048 | 149 |
+
+The hottest database's site breaks first. At the target it gets 40,000 queries a second, and its machine is full: the host had 3.1 cores, and the generator ran seconds late on its three.
+Above that, most of a wait is the generator's lateness, so those rows flatter the fleet. Creates stop rising at about 8,000 a second.
+
+## What was tried on the running fleet
+
+A script changed the threads' placement on every machine each 5 s. These are about 900 seconds of ordinary sites for each row at the brief's load, and 600 at the target's, on machines that lost under two cores.
+
+| Threads | The brief's: a read's p50; p90; p99 | Client loops' wait for a core | The target's | That wait |
+|---|---|---|---|---|
+| As they are | 6.6; 23; 86 | 0.96 | 17; 77; 473 | 1.61 |
+| The generator's on a core each | 6.4; 22; 98 | 0.90 | 16; 77; 717 | 1.59 |
+| That, and each of the host's loops on a core | 5.9; 20; 73 | 0.62 | 12; 61; 553 | 1.01 |
+| Or compilers, compaction and checkpoints only on idle cores | 5.9; 20; 86 | 0.69 | 13; 65; 457 | 1.24 |
+
+Both of the last two shorten the median, and neither moves the p99. The last would starve compaction on a full host. At the hottest site, giving the generator's threads a core each halved their wait, so later runs do that.
+
+**Two client loops in place of four** sent 9,500 packets a second and not 12,500, and an ordinary read's median was 6.4 and not 7.6. Half of the sites were back from a restart in 15 s and not 20. But they refused 8.6% at the target's rates.
+Each was one run, 80 s after a restart. Filling few loops first might have both gains, and was not built.
+
+A first restart is left out of the table, because our script did not start PostgreSQL again. With no creates, its sites were back in 17, 20 and 26 s.
+
+## A host that had been late never recovered
+
+At the target's rates, a database that had been the hottest kept 1,500 writes waiting for a minute after it had cooled to a tenth. Its host's logs held 400,000 entries, and gained 4,000 a second.
+
+1. A follower got no more than its share of 0.5 ms in a turn while any leader had an entry to apply. That rule was meant for restarts, but on a late loop it holds in every turn.
+2. The followers' entries then filled the 32 MiB that a node's logs share, so all of them spilled to the store's tables.
+3. A slice read 16 KiB from there, which took longer than the slice. It applied one entry, and the next slice read the rest again. On one host that was 73% of the time spent applying.
+
+Leaders now go first, and followers get the time that is left. A spilled piece is applied whole. In `BacklogTest`, the follower had been 17,854 entries behind after 5 s, and 1,000 entries had taken 1,004 reads.
