@@ -17,7 +17,7 @@ The smallest fleet that answers them has a machine for each site and one for the
 This is commit e1f6b6b3 with 6 million databases, on the [machines and with the traffic](../docs/operate/scale.md#the-machines) of the manual. A site had one host and one routing replica, which shared five cores, or four at every eighth site.
 With the centre's four, that is 199. Each figure is from a single run. Waits are in ms, less the least round trip to a database's site, and a request that fails counts as 10 s.
 
-All 368,629,171 answers were right, no confirmed write was missing, and usage was exact.
+In all of these runs, all 483,715,094 answers were right, no confirmed write was missing, and usage was exact.
 
 | | Start | Fill | The brief's load, for 180 s | The target's rates, for 70 s | Every node killed, at the brief's load |
 |---|---|---|---|---|---|
@@ -100,3 +100,19 @@ At the target's rates, a database that had been the hottest kept 1,500 writes wa
 3. A slice read 16 KiB from there, which took longer than the slice. It applied one entry, and the next slice read the rest again. On one host that was 73% of the time spent applying.
 
 Leaders now go first, and followers get the time that is left. A spilled piece is applied whole. In `BacklogTest`, the follower had been 17,854 entries behind after 5 s, and 1,000 entries had taken 1,004 reads.
+
+The same fleet was then restarted with that change, and took the same load with the same hot sites. **The backlog went, but the run as a whole was worse.**
+
+| At the target's rates | Before | With the change, 27 minutes later |
+|---|---|---|
+| The longest log of any host, in entries | 256,000 | 77,000 |
+| One host refused writes after its database's 5 s at the top, for | Over 50 s | 17 s |
+| Queries that failed | 0.5% | 2.8% |
+| Cores of a site's routing replica; of its host's compactions | 0.50; 0.18 | 0.66; 0.33 |
+
+Three sites had three quarters of those failures. Two of them lost 2 to 3 cores to other guests just as they turned hot, and two have only four cores. The JVMs were also 6 minutes old, and not 13.
+So this does not show that the change is harmless to a full host, which now does work that it used to put off.
+
+**A fleet gets dearer as it deletes.** After 4 million lifecycles, a routing replica's store had grown from 1.15 to 2 GB. At the brief's load it then used 0.54 cores, where it had used 0.35.
+
+**Choosing quiet machines would not help.** What a machine lost to other guests in the first 200 s said nothing of its later losses: the correlations were between -0.15 and 0.13 after the next span.
