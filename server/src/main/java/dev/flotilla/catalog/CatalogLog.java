@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.FleetLevel;
@@ -52,6 +53,8 @@ public final class CatalogLog {
 
   /** From this level on, a log uses {@link RecentDeletes}, and blocks in its {@link ShardIndex}. */
   private static final int FEWER_KEYS_LEVEL = 6;
+
+  private static final int USUAL_ENTRY_BYTES = 160;
 
   /** Tallies are stored only this seldom. A start counts the entries since then again. */
   private static final int MAX_UNTALLIED_ENTRIES = 32_000;
@@ -198,11 +201,11 @@ public final class CatalogLog {
 
   /** The entries past {@code after}, up to {@code through}, as an encoded {@link Stretch}. */
   public ByteString stretch(long after, long through) {
-    Buffer stretch = new Buffer();
+    Buffer stretch = new Buffer().reserve(Math.toIntExact(through - after) * USUAL_ENTRY_BYTES);
     Consumer<byte[]> add = entry -> WireWriter.bytes(stretch, Stretch.ENTRIES_FIELD_NUMBER, entry);
     scan(after, Math.min(through, published().getSequence()), Integer.MAX_VALUE, add);
     tail.between(after, through).forEach(item -> add.accept(item.encoded()));
-    return stretch.toByteString();
+    return UnsafeByteOperations.unsafeWrap(stretch.array(), 0, stretch.size());
   }
 
   /**

@@ -45,26 +45,28 @@ public final class CatalogMap {
     private final Call call;
     private final long appended;
     private final byte[] name;
-    private final byte[] key;
     private final boolean wasInMemory;
 
     ReadAhead(Call call, long appended) {
       this.call = call;
       this.appended = appended;
       this.name = CatalogKeys.database(call.account(), call.name());
-      this.key = CatalogKeys.request(call.requestKey());
       this.wasInMemory = isInTail() || deletes.of(name) != null;
     }
 
     /** For any thread. */
     Supplier<Precedents> read() {
       Precedents stored =
-          new Precedents(subjects.stored(name), hasKey() ? subjects.stored(key) : null);
+          new Precedents(subjects.stored(name), hasKey() ? subjects.stored(key()) : null);
       return () -> wasInMemory || applied > appended || isInTail() ? precedents(call) : stored;
     }
 
     private boolean isInTail() {
-      return tail.latest(name, null) != null || (hasKey() && tail.latest(key, null) != null);
+      return tail.latest(name, null) != null || (hasKey() && tail.latest(key(), null) != null);
+    }
+
+    private byte[] key() {
+      return CatalogKeys.request(call.requestKey());
     }
 
     private boolean hasKey() {

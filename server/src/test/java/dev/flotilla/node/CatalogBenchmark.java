@@ -71,6 +71,16 @@ public final class CatalogBenchmark {
   private static final int CALLERS = 4_000;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
+  /** PostgreSQL does not count the end of a transaction that a driver sends. */
+  private static final String STORE_OPERATIONS =
+      """
+      SELECT sum(CASE query WHEN 'BEGIN' THEN 2 * calls ELSE calls END)
+      FROM pg_stat_statements WHERE query NOT IN ('COMMIT', 'ROLLBACK')
+      """;
+
+  private static final String SEQUENCERS_BACKEND =
+      "SELECT pid FROM pg_stat_activity WHERE application_name = 'flotilla'";
+
   private record Edge(NodeContext context, OrderSender orders) {
     <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
         OrderMethod<Q, A> method, Q request) {
@@ -231,7 +241,7 @@ public final class CatalogBenchmark {
     waits.reset();
     failures.clear();
     Map<String, Long> before = ticks();
-    long operations = storeOperations();
+    long operations = ask(STORE_OPERATIONS);
     long startNanos = System.nanoTime();
     if (kind.equals("fill") || kind.equals("churn")) {
       AtomicLong left = new AtomicLong(amount);
@@ -251,7 +261,7 @@ public final class CatalogBenchmark {
         micros.getTotalCount() / seconds,
         micros.getValueAtPercentile(50) / 1_000,
         micros.getValueAtPercentile(99) / 1_000,
-        (storeOperations() - operations) / seconds,
+        (ask(STORE_OPERATIONS) - operations) / seconds,
         failures);
     long changes = micros.getTotalCount() * (kind.equals("fill") ? 1 : 2);
     StringBuilder line = new StringBuilder("  us a change:");
@@ -333,7 +343,7 @@ public final class CatalogBenchmark {
   }
 
   /** The hundredths of a second that each node, and each kind of its threads, has run for. */
-  private Map<String, Long> ticks() throws IOException {
+  private Map<String, Long> ticks() throws IOException, SQLException {
     Map<String, Long> ticks = new TreeMap<>();
     for (Map.Entry<String, Process> node : nodes.entrySet()) {
       String role = node.getKey().equals(SEQUENCER) ? "sequencer" : "replica";
@@ -346,6 +356,7 @@ public final class CatalogBenchmark {
         }
       }
     }
+    ticks.put("postgresql", ticksOf(Path.of("/proc/" + ask(SEQUENCERS_BACKEND))));
     return ticks;
   }
 
@@ -355,19 +366,13 @@ public final class CatalogBenchmark {
     return Long.parseLong(fields[11]) + Long.parseLong(fields[12]);
   }
 
-  /** PostgreSQL does not count the end of a transaction that a driver sends. */
-  private long storeOperations() throws SQLException {
+  private long ask(String query) throws SQLException {
     try (Connection connection = DriverManager.getConnection(url);
         Statement statement = connection.createStatement()) {
       statement.execute("CREATE EXTENSION IF NOT EXISTS pg_stat_statements");
-      try (ResultSet sum =
-          statement.executeQuery(
-              """
-              SELECT sum(CASE query WHEN 'BEGIN' THEN 2 * calls ELSE calls END)
-              FROM pg_stat_statements WHERE query NOT IN ('COMMIT', 'ROLLBACK')
-              """)) {
-        sum.next();
-        return sum.getLong(1);
+      try (ResultSet row = statement.executeQuery(query)) {
+        row.next();
+        return row.getLong(1);
       }
     }
   }

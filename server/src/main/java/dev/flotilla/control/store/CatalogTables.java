@@ -18,6 +18,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The SQL behind {@link CatalogStore}, on one connection. Its calls block. The first statement of
@@ -131,19 +132,21 @@ final class CatalogTables {
    * races with it, the primary key lets in either these rows or the claimant's first.
    */
   private void insert(long epoch, long after, List<Entry> entries) throws SQLException {
-    List<Object> values = new ArrayList<>();
-    for (Entry entry : entries) {
-      byte[] bytes = entry.toByteArray();
-      values.addAll(List.of(entry.getSequence(), checksum(bytes), bytes));
-    }
+    byte[][] encoded = entries.stream().map(Entry::toByteArray).toArray(byte[][]::new);
+    Dialect.Rows rows =
+        dialect.rows(
+            entries.stream().mapToLong(Entry::getSequence).toArray(),
+            Stream.of(encoded).mapToLong(CatalogTables::checksum).toArray(),
+            encoded);
+    List<Object> values = new ArrayList<>(rows.values());
     values.addAll(List.of(epoch, fleet, after));
     updateOrRefuse(
         """
-        INSERT INTO flotilla_feed SELECT * FROM (VALUES %s) AS batch
+        INSERT INTO flotilla_feed SELECT * FROM %s AS batch
         WHERE (SELECT epoch FROM flotilla_head) = ? AND (SELECT fleet FROM flotilla_fleet) = ?
           AND (SELECT coalesce(max(sequence), 0) FROM flotilla_feed) = ? AND %s
         """
-            .formatted(String.join(",", nCopies(entries.size(), "(?,?,?)")), dialect.guard()),
+            .formatted(rows.sql(), dialect.guard()),
         values);
   }
 

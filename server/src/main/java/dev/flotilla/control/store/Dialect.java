@@ -1,6 +1,10 @@
 package dev.flotilla.control.store;
 
+import static java.util.Collections.nCopies;
+
 import com.google.common.collect.ImmutableMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 
@@ -35,6 +39,9 @@ enum Dialect {
       Map.of("journal_mode", "WAL", "synchronous", "FULL", "busy_timeout", "2000"),
       /* cancelSeconds= */ 0,
       "TRUE");
+
+  /** A table to select from, and the values of its parameters. */
+  record Rows(String sql, List<Object> values) {}
 
   private final String keyType;
   private final ImmutableMap<String, String> settings;
@@ -77,6 +84,22 @@ enum Dialect {
    */
   String guard() {
     return guard;
+  }
+
+  /**
+   * PostgreSQL plans each statement anew, and a parameter for each value would take most of its
+   * time.
+   */
+  Rows rows(long[] sequences, long[] checksums, byte[][] entries) {
+    if (this == POSTGRESQL) {
+      return new Rows("unnest(?, ?, ?)", List.of(sequences, checksums, entries));
+    }
+    List<Object> values = new ArrayList<>();
+    for (int i = 0; i < entries.length; i++) {
+      values.addAll(List.of(sequences[i], checksums[i], entries[i]));
+    }
+    return new Rows(
+        "(VALUES " + String.join(",", nCopies(entries.length, "(?,?,?)")) + ")", values);
   }
 
   Properties settings() {
