@@ -74,12 +74,16 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Encoding encoding;
   private final Conversation conversation;
   private final Inflow inflow;
+  private final Flushes flushes;
   private final Farewell farewell;
 
   /** Each completes once all messages so far have been handed on. Neither fails. */
   private CompletableFuture<?> inbound = completedFuture(null);
 
   private CompletableFuture<?> outbound = completedFuture(null);
+
+  /** The reply to the latest message. */
+  private CompletableFuture<?> lastReply = completedFuture(null);
 
   private long unwrittenBytes;
 
@@ -107,6 +111,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.encoding = encoding;
     this.conversation = conversation;
     this.inflow = new Inflow(context, budget, channel, conversation, this::dismiss);
+    this.flushes = new Flushes(context.loop(), channel);
     this.farewell =
         new Farewell(
             context.loop(),
@@ -114,7 +119,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
             () -> (running == 0 && !inflow.isMidMessage()) || conversation.hasFrozenToRest(),
             () -> unwrittenBytes,
             this::sayGoodbye,
-            channel::flush);
+            flushes::now);
     this.activeNanos = context.loop().nanoTime();
     this.openedNanos = activeNanos;
     this.watchdog = context.loop().schedule(PING_PERIOD, () -> keepAlive(PING_PERIOD));
@@ -129,7 +134,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     channel
         .pipeline()
         .addFirst(inflow)
-        .addFirst(
+        // Above TLS, so that a turn's frames share a record too.
+        .addLast(
             new FlushConsolidationHandler(
                 FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
                 /* consolidateWhenNoReadInProgress= */ true))
@@ -168,7 +174,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** What arrived together goes to the host together: often a statement and its stream's close. */
   @Override
   public void channelReadComplete(ChannelHandlerContext ignored) {
-    inbound = inbound.thenRun(conversation::dispatch).exceptionally(this::onFailure);
+    inbound = inbound.thenRun(this::onAllReceived).exceptionally(this::onFailure);
+  }
+
+  private void onAllReceived() {
+    conversation.dispatch();
+    if (lastReply.isDone()) {
+      flushes.stopWaiting();
+    }
   }
 
   @Override
@@ -281,9 +294,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (closing) {
       throw Code.UNAVAILABLE.because("the socket is closing");
     }
-    return conversation
-        .receive(message)
-        .thenApply(reply -> new Outgoing(reply, conversation.isOnClosedStream(message)));
+    CompletableFuture<ServerMessage> reply = conversation.receive(message);
+    lastReply = reply;
+    return reply.thenApply(it -> new Outgoing(it, conversation.isOnClosedStream(message)));
   }
 
   private CompletableFuture<Void> reply(Outgoing reply) {
@@ -315,7 +328,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         budget
             .encode(
                 conversation.tenant(), message.sizeBytes(), () -> encoding.writeMessage(message))
-            .thenApply(bytes -> hold(frame(bytes)));
+            .thenApply(bytes -> hold(frame(bytes), Flushes.mayWait(message)));
     outbound =
         outbound
             .thenCompose(_ -> encoded)
@@ -357,14 +370,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void write(WebSocketFrame frame) {
-    Supplier<ChannelFuture> write = hold(frame);
+    Supplier<ChannelFuture> write = hold(frame, /* mayWait= */ false);
     farewell.writeInTurn(() -> {
       var _ = write.get();
     });
   }
 
   /** Charges a frame until the client has taken it. The result, which must be called, writes it. */
-  private Supplier<ChannelFuture> hold(WebSocketFrame frame) {
+  private Supplier<ChannelFuture> hold(WebSocketFrame frame, boolean mayWait) {
     int size = frame.content().readableBytes();
     if (isData(frame) && unwrittenBytes == 0) {
       activeNanos = context.loop().nanoTime();
@@ -375,13 +388,18 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
     return () -> {
       conversation.unread.onWritten(size);
-      return (farewell.gathersFrames() ? channel.write(frame) : channel.writeAndFlush(frame))
-          .addListener(_ -> {
-            unwrittenBytes -= size;
-            budget.releaseAnswer(tenant, size);
-            progressed = true;
-            conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
-          });
+      ChannelFuture written = channel.write(frame);
+      if (mayWait) {
+        flushes.later();
+      } else if (!farewell.gathersFrames()) {
+        flushes.now();
+      }
+      return written.addListener(_ -> {
+        unwrittenBytes -= size;
+        budget.releaseAnswer(tenant, size);
+        progressed = true;
+        conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
+      });
     };
   }
 

@@ -127,6 +127,42 @@ class SocketTest {
   }
 
   @Test
+  void theReplyToAnOpenLeavesWithThatOfTheStatementBehindIt() {
+    greet();
+    rig.peers.queryTime = Flushes.PATIENCE.dividedBy(2);
+    send(OPEN, execute("a"));
+
+    assertThat(timeToNextReply()).isGreaterThanOrEqualTo(rig.peers.queryTime);
+    assertThat(timeToNextReply()).isZero();
+  }
+
+  @Test
+  void butWaitsOnlyAMomentForIt() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(OPEN, execute("a"));
+
+    assertThat(timeToNextReply()).isLessThan(Flushes.PATIENCE.multipliedBy(2));
+  }
+
+  @Test
+  void andNotAtAllIfNoStatementFollows() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(OPEN, execute("a"));
+    receive();
+    send(on(2, OPEN));
+
+    assertThat(timeToNextReply()).isLessThan(Flushes.PATIENCE.dividedBy(2));
+  }
+
+  private Duration timeToNextReply() {
+    long start = rig.edge.context().loop().nanoTime();
+    receive();
+    return Duration.ofNanos(rig.edge.context().loop().nanoTime() - start);
+  }
+
+  @Test
   void aPragmaThatTurnsKeysOffWaitsForACloseThatIsOnItsWay() {
     greet();
     send(OPEN, execute("PRAGMA foreign_keys = OFF"));
