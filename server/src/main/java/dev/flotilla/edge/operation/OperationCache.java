@@ -1,6 +1,7 @@
 package dev.flotilla.edge.operation;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Caches;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +13,12 @@ public final class OperationCache {
   private static final int BASE_BYTES = 2 << 10;
 
   private static final int TIMES_TEXT = 16;
+
+  /** Each takes about 2 KiB, with its key and its token's claims. */
+  private static final int CALLEES = 1 << 13;
+
+  /** By the URL and the token that have been checked for them. */
+  public final BytesCache<Callee> callees = new BytesCache<>(CALLEES);
 
   private record Key(String databaseId, String name) {}
 

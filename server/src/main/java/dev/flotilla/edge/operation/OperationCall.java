@@ -70,21 +70,19 @@ public final class OperationCall {
   private final Queries.Caller caller;
   private int reads;
 
-  /** {@code access} is that of a user token or an app key. */
   public OperationCall(
       ClientLoop clientLoop,
       OperationCache cache,
-      Access access,
-      String name,
+      Callee callee,
       SortedMap<String, Value> arguments,
       Queries.Caller caller) {
+    this.access = callee.access();
+    this.name = callee.name();
     Claims.ForEndUser claims = (Claims.ForEndUser) access.token().claims();
     this.clientLoop = clientLoop;
     this.cache = cache;
-    this.access = access;
     this.databaseId = claims.database().route().getId();
     this.user = claims instanceof Claims.User it ? it.identity() : null;
-    this.name = name;
     this.arguments = arguments;
     this.caller =
         caller.idempotencyKey().isEmpty()

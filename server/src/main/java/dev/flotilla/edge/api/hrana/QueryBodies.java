@@ -43,7 +43,7 @@ public final class QueryBodies {
     this.budget = clientLoop.budget();
   }
 
-  static boolean isLarge(Buffer answer) {
+  public static boolean isLarge(Buffer answer) {
     return answer.size() > Budget.SMALL_BYTES;
   }
 

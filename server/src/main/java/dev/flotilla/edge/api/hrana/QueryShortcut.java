@@ -1,6 +1,5 @@
 package dev.flotilla.edge.api.hrana;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -22,12 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one client loop's small queries from objects and buffers that it uses again. */
 final class QueryShortcut implements Shortcut {
-  private static final byte[] CONTENT_TYPE = "content-type: ".getBytes(US_ASCII);
-  private static final byte[] DATABASE_ID =
-      ("\r\n" + QueryBodies.DATABASE_ID + ": ").getBytes(US_ASCII);
-  private static final byte[] SERVED_BY =
-      ("\r\n" + QueryBodies.SERVED_BY + ": ").getBytes(US_ASCII);
-
   /** A smaller request is part of what its connection costs, and so not charged to the budget. */
   private static final int FREE_BYTES = 2 << 10;
 
@@ -35,7 +28,7 @@ final class QueryShortcut implements Shortcut {
   private final QueryBodies bodies;
   private final KnownEndpoints known;
   private final Pool<Query> pool = new Pool<>(Query::new);
-  private final Buffer fields = new Buffer();
+  private final AnswerFields fields = new AnswerFields();
   private final Buffer spelled = new Buffer();
   private final Output output = new Output(spelled);
   private @Nullable QueryEndpoint next;
@@ -132,10 +125,7 @@ final class QueryShortcut implements Shortcut {
         way.send(Failure.of(e));
         return;
       }
-      putAscii(fields.clear().put(CONTENT_TYPE), to.format().contentType());
-      putAscii(fields.put(DATABASE_ID), databaseId);
-      putAscii(fields.put(SERVED_BY), servedBy);
-      way.send(fields.put('\r').put('\n'), spelled);
+      way.send(fields.of(to.format().contentType(), databaseId, servedBy), spelled);
     }
 
     @Override
@@ -155,13 +145,6 @@ final class QueryShortcut implements Shortcut {
       if (query.isReusable() && requests.array().length <= Pool.KEPT_BYTES) {
         pool.give(this);
       }
-    }
-  }
-
-  private static void putAscii(Buffer out, String text) {
-    int at = out.extend(text.length());
-    for (int i = 0; i < text.length(); i++) {
-      out.array()[at + i] = (byte) text.charAt(i);
     }
   }
 }

@@ -15,6 +15,8 @@ import dev.flotilla.edge.query.Queries;
 import dev.flotilla.wire.shard.TableRules;
 import java.util.LinkedHashMap;
 import java.util.List;
+import dev.flotilla.edge.http.parse.Head;
+import dev.flotilla.runtime.Buffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -60,32 +62,59 @@ final class DatabaseRoutes {
 
   /** Empty if the path is not one of these calls'. */
   Optional<Handler> accept(RequestHead request) {
-    List<String> path = request.path();
-    int base = path.size() > BASE_SEGMENTS && path.getFirst().equals("db") ? BASE_SEGMENTS : 0;
-    List<String> rest = path.subList(base, path.size());
+    List<String> rest = belowDatabase(request);
     List<Endpoint> matching =
         calls.keySet().stream().filter(it -> it.match(rest).isPresent()).toList();
     if (matching.isEmpty()) {
       return Optional.empty();
     }
-    return urls.parse(request, path.subList(0, base))
+    return addressOf(request)
         .map(address ->
             matching.stream()
                 .filter(endpoint -> endpoint.method().equals(request.method()))
                 .findFirst()
-                .map(endpoint -> serve(endpoint, request, address, rest))
+                .map(endpoint -> callOf(endpoint).serve().apply(authorize(endpoint, request, address)))
                 .orElseGet(() -> Routes.wrongMethod(request, matching.getFirst().method())));
   }
 
-  private Handler serve(
-      Endpoint endpoint, RequestHead request, Address address, List<String> path) {
+  /** Empty if the request is not for this call. Throws if its token or its head is refused. */
+  Optional<Asked> ask(Endpoint endpoint, RequestHead request) {
+    return endpoint
+        .match(belowDatabase(request))
+        .filter(_ -> endpoint.method().equals(request.method()))
+        .flatMap(_ -> addressOf(request))
+        .map(address -> authorize(endpoint, request, address));
+  }
+
+  /** See {@link Head#identify}. */
+  Buffer identify(Head head, Buffer out) {
+    return head.identify(out, urls.usesHosts());
+  }
+
+  private Asked authorize(Endpoint endpoint, RequestHead request, Address address) {
     String token = request.bearerToken();
     if (token.isEmpty() && endpoint.parameters().contains(TOKEN_PARAMETER)) {
       token = request.parameter(TOKEN_PARAMETER).orElse("");
     }
-    Call call = requireNonNull(calls.get(endpoint));
-    Access access = call.authorize().apply(token, address);
+    Access access = callOf(endpoint).authorize().apply(token, address);
     endpoint.check(request);
-    return call.serve().apply(new Asked(request, access, endpoint.match(path).orElseThrow()));
+    return new Asked(request, access, endpoint.match(belowDatabase(request)).orElseThrow());
+  }
+
+  private Call callOf(Endpoint endpoint) {
+    return requireNonNull(calls.get(endpoint));
+  }
+
+  private Optional<Address> addressOf(RequestHead request) {
+    return urls.parse(request, request.path().subList(0, baseOf(request.path())));
+  }
+
+  private static List<String> belowDatabase(RequestHead request) {
+    List<String> path = request.path();
+    return path.subList(baseOf(path), path.size());
+  }
+
+  private static int baseOf(List<String> path) {
+    return path.size() > BASE_SEGMENTS && path.getFirst().equals("db") ? BASE_SEGMENTS : 0;
   }
 }

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class LiveApi implements Service {
   private final Service rest;
   private final DatabaseRoutes routes;
+  private final OperationShortcut calls;
 
   public LiveApi(
       Service rest,
@@ -36,7 +37,9 @@ public final class LiveApi implements Service {
     EventIds ids = new EventIds(edge.context(), edge.settings().tokenSecrets().getFirst());
     new ChangesApi(edge.subscriptions(), ids, clientLoop.bridge()).addTo(routes);
     new SyncApi(edge.context(), new Syncs(edge, transfers), clientLoop).addTo(routes);
-    new OperationApi(clientLoop, operations, signIns).addTo(routes);
+    OperationApi endUsers = new OperationApi(clientLoop, operations, signIns);
+    endUsers.addTo(routes);
+    this.calls = new OperationShortcut(endUsers, routes);
     new InsightsApi(new InsightReports(edge.queries()), edge.budget(), clientLoop.bridge())
         .addTo(routes);
   }
@@ -48,7 +51,8 @@ public final class LiveApi implements Service {
 
   @Override
   public @Nullable Shortcut shortcut(Head head, Shortcut.Responder responder) {
-    return rest.shortcut(head, responder);
+    Shortcut query = rest.shortcut(head, responder);
+    return query == null ? calls.find(head, responder) : query;
   }
 
   @Override

@@ -31,10 +31,15 @@ import dev.flotilla.wire.shard.TableRules;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
+import java.util.SortedMap;
+import dev.flotilla.wire.hrana.Value;
+import dev.flotilla.edge.operation.Callee;
 
 /** The two calls of an app's end users, below its database's URL. */
 record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns signIns) {
   record SignIn(String jwt) {}
+
+  static final Endpoint CALL = Endpoint.post("/call/{operation}").with(Trait.KEYED);
 
   private static final Pattern NAME = Pattern.compile("[\\w.-]{1,64}");
   private static final int MAX_SIGN_IN_BYTES = 16 << 10;
@@ -51,16 +56,15 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
 
   void addTo(DatabaseRoutes routes) {
     routes.addForEndUsers(
-        Endpoint.post("/call/{operation}").with(Trait.KEYED), _ -> ALL_ROWS, this::call);
+        CALL, _ -> ALL_ROWS, this::call);
     routes.addForEndUsers(
         Endpoint.post("/sign-in").with(Trait.HARMLESS),
         _ -> TableRules.getDefaultInstance(),
         this::signIn);
   }
 
-  private Handler call(Asked asked) {
-    Access access = asked.access();
-    if (!(access.token().claims() instanceof Claims.ForEndUser)) {
+  static Callee calleeOf(Asked asked) {
+    if (!(asked.access().token().claims() instanceof Claims.ForEndUser)) {
       throw Code.FORBIDDEN.because("an operation is called with a user token or an app key");
     }
     String name = requireNonNull(asked.placeholders().get("operation"));
@@ -68,6 +72,12 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
       throw Code.BAD_REQUEST.because(
           "an operation's name must be 1 to 64 letters, digits, underscores, dots and dashes");
     }
+    return new Callee(asked.access(), name);
+  }
+
+  private Handler call(Asked asked) {
+    Callee callee = calleeOf(asked);
+    Access access = callee.access();
     RequestHead request = asked.request();
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
@@ -80,14 +90,17 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
             budget
                 .decode(
                     body.size(), () -> OperationJson.readArguments(Buffer.wrap(body.toByteArray())))
-                .thenCompose(arguments ->
-                    new OperationCall(clientLoop, operations, access, name, arguments, caller)
-                        .run())
+                .thenCompose(arguments -> run(callee, arguments, caller))
                 .thenCompose(done -> respond(access, done))
                 .exceptionally(OperationApi::refuse));
   }
 
-  private CompletableFuture<Response> respond(Access access, OperationCall.Done done) {
+  CompletableFuture<OperationCall.Done> run(
+      Callee callee, SortedMap<String, Value> arguments, Queries.Caller caller) {
+    return new OperationCall(clientLoop, operations, callee, arguments, caller).run();
+  }
+
+  CompletableFuture<Response> respond(Access access, OperationCall.Done done) {
     return QueryBodies.respondInJson(
         clientLoop.budget(),
         access.tenant(),
@@ -95,7 +108,7 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
         out -> OperationJson.writeRows(done.result().answer(), done.step(), out));
   }
 
-  private static Response refuse(Throwable thrown) {
+  static Response refuse(Throwable thrown) {
     return Throwables.getRootCause(thrown) instanceof OperationFailure failure
         ? Response.error(400, failure.code(), failure.getMessage())
         : Response.of(Failure.of(thrown));

@@ -4,6 +4,9 @@ import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.List;
+import java.util.stream.Stream;
+import com.google.common.base.Ascii;
+import dev.flotilla.edge.http.parse.Head;
 
 /**
  * The headers that would change a call's meaning, and are not honoured. Proxies and libraries add
@@ -24,7 +27,20 @@ public final class Headers {
   /** To a read, the whole answer is always a right one. */
   private static final List<String> ONLY_ON_READS = List.of("If-None-Match");
 
+  private static final List<String> ALL_IN_LOWER_CASE =
+      Stream.concat(NEVER.stream(), ONLY_ON_READS.stream()).map(Ascii::toLowerCase).toList();
+
   private Headers() {}
+
+  /** Whether a call that takes an {@code Idempotency-Key} might be refused for a header. */
+  public static boolean mayRefuse(Head head) {
+    for (String name : ALL_IN_LOWER_CASE) {
+      if (head.hasField(name)) {
+        return true;
+      }
+    }
+    return false;
+  }
 
   static void check(RequestHead request, Endpoint endpoint) {
     NEVER.forEach(name -> refuse(request, name));
