@@ -33,9 +33,10 @@ final class PreparedOperation {
   /** The guard's place in the batch. */
   static final int GUARD = 1;
 
+  /** While the row is unchanged it gives no row, and so makes no call out of SQLite. */
   private static final String GUARD_SQL =
-      ("SELECT require(count(*) = 1 AND min(who IS ?2 COLLATE BINARY AND steps IS ?3 COLLATE"
-              + " BINARY), '') FROM %s WHERE name = ?1")
+      ("SELECT require(0, count(*)) FROM %s WHERE name = ?1 HAVING count(*) != 1"
+              + " OR NOT min(who IS ?2 COLLATE BINARY AND steps IS ?3 COLLATE BINARY)")
           .formatted(StoredOperations.TABLE);
 
   private static final String CALLERS = ":";
