@@ -36,7 +36,9 @@ const pipeline = (sql, args = []) => ({
 const run = (sql) => post(`${edge}${base}/v2/pipeline`, owner, pipeline(sql));
 const counting = (rows) => `WITH n (i) AS (VALUES (0) UNION ALL SELECT i + 1 FROM n LIMIT ${rows})`;
 
-await run("CREATE TABLE todos (owner TEXT, id INT, title TEXT, edits INT, PRIMARY KEY (owner, id))");
+await run(
+  "CREATE TABLE todos (owner TEXT, id INT, title TEXT, edits INT, PRIMARY KEY (owner, id))",
+);
 await run(`${counting(ROWS)} INSERT INTO todos SELECT 'ann', i, 'title ' || i, 0 FROM n`);
 await run("CREATE TABLE libsql_operations (name TEXT PRIMARY KEY, who TEXT, steps TEXT)");
 await run(

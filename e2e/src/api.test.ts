@@ -30,4 +30,5 @@ import "./orms/drizzle.js";
 import "./orms/foreign-keys.js";
 import "./orms/kysely.js";
 import "./orms/prisma.js";
+import "./d1/binding.js";
 import "./api/example.js";

@@ -1,0 +1,50 @@
+/** One statement of a script. */
+export interface Sql {
+  text: string;
+  /** Its first word, in lower case. */
+  verb: string;
+  /** It is true of every statement that writes, and of a few that do not. */
+  mayWrite: boolean;
+}
+
+/** A comment, a literal, a quoted name, a word, or else one character, as SQLite reads them. */
+const TOKEN =
+  /--[^\n]*|\/\*[^]*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\x80-\uffff]+|[^ \t\n\f\r]/g;
+
+const TRIGGER = /^(?:explain (?:query plan )?)?create (?:temp |temporary )?trigger /;
+const WRITES = new Set(["insert", "update", "delete", "replace"]);
+
+/** A request takes one statement at a time, where D1 takes a script. */
+export function split(script: string): Sql[] {
+  const statements: Sql[] = [];
+  let words: string[] = [];
+  let start = 0;
+  const finish = (end: number) => {
+    const [verb] = words;
+    if (verb !== undefined) {
+      statements.push({ text: script.slice(start, end), verb, mayWrite: mayWrite(verb, words) });
+    }
+    words = [];
+  };
+  for (const { 0: token, index } of script.replace(/^\ufeff/, " ").matchAll(TOKEN)) {
+    if (token === ";" && !isInTriggerBody(words)) {
+      finish(index);
+    } else if (!token.startsWith("--") && !token.startsWith("/*")) {
+      start = words.length === 0 ? index : start;
+      words.push(token.toLowerCase());
+    }
+  }
+  finish(script.length);
+  return statements;
+}
+
+function isInTriggerBody(words: string[]): boolean {
+  const hasEnded = words.at(-2) === ";" && words.at(-1) === "end";
+  return TRIGGER.test(words.slice(0, 7).join(" ")) && !hasEnded;
+}
+
+function mayWrite(verb: string, words: string[]): boolean {
+  return verb === "with"
+    ? words.some((word) => WRITES.has(word))
+    : verb !== "select" && verb !== "values";
+}

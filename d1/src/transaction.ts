@@ -1,0 +1,99 @@
+import { split } from "./script.js";
+import type { WireValue } from "./values.js";
+
+export interface Options {
+  /** The database's URL, as `flotilla db show` prints it. */
+  url: string;
+  token: string;
+}
+
+/** As in D1, the arguments are for the last of the SQL's statements, which gives the rows. */
+export interface Query {
+  sql: string;
+  args: WireValue[];
+}
+
+export interface StatementResult {
+  cols: { name: string }[];
+  rows: WireValue[][];
+  last_insert_rowid: string | null;
+  rows_read: number;
+  rows_written: number;
+  query_duration_ms: number;
+}
+
+interface SqlError {
+  message: string;
+  code: string;
+}
+
+interface BatchResult {
+  step_results: (StatementResult | null)[];
+  step_errors: (SqlError | null)[];
+}
+
+type Answer =
+  { type: "ok"; response: { result: BatchResult } } | { type: "error"; error: SqlError };
+
+/** Each call has a stream of its own, so one of these would only seem to span calls. */
+const TRANSACTION_VERBS = new Set(["begin", "commit", "end", "rollback", "savepoint", "release"]);
+
+/** Together they outlast a failover. */
+const PAUSES_MS = [100, 500, 1000, 2000, 4000];
+
+/** Runs the queries all or none, in one request. Gives the results of each one's statements. */
+export async function transact(options: Options, queries: Query[]): Promise<StatementResult[][]> {
+  const scripts = queries.map(({ sql, args }) => ({ statements: split(sql), args }));
+  const all = scripts.flatMap((script) => script.statements);
+  if (all.length === 0 || scripts.some((script) => script.statements.length === 0)) {
+    throw new Error("D1_ERROR: No SQL statements detected.");
+  }
+  if (all.some((statement) => TRANSACTION_VERBS.has(statement.verb))) {
+    throw new Error("D1_ERROR: a statement cannot begin or end a transaction; use batch()");
+  }
+  const mayWrite = all.some((statement) => statement.mayWrite);
+  const steps = [
+    { sql: mayWrite ? "BEGIN IMMEDIATE" : "BEGIN" },
+    ...scripts.flatMap(({ statements, args }) =>
+      statements.map(({ text: sql }, i) => (i < statements.length - 1 ? { sql } : { sql, args })),
+    ),
+    { sql: "COMMIT" },
+  ].map((stmt, i) => (i === 0 ? { stmt } : { stmt, condition: { type: "ok", step: i - 1 } }));
+
+  const requests = [{ type: "batch", batch: { steps } }, { type: "close" }];
+  const results = resultsOf(await post(options, JSON.stringify({ requests }), mayWrite));
+  let next = 1;
+  return scripts.map(({ statements }) => results.slice(next, (next += statements.length)));
+}
+
+function resultsOf(answer: Answer): StatementResult[] {
+  if (answer.type === "error") throw failure(answer.error);
+  const { step_results, step_errors } = answer.response.result;
+  const error = step_errors.find((it) => it !== null);
+  if (error) throw failure(error);
+  return step_results.filter((it) => it !== null);
+}
+
+function failure({ message, code }: SqlError): Error {
+  const cause = new Error(`${message}: ${code}`);
+  return new Error(`D1_ERROR: ${cause.message}`, { cause });
+}
+
+/** A write is repeated under one key, and so is applied once. A read is cheaper without a key. */
+async function post({ url, token }: Options, body: string, mayWrite: boolean): Promise<Answer> {
+  const target = new URL(`${url.replace(/\/$/, "")}/v3/pipeline`);
+  const headers = new Headers({ authorization: `Bearer ${token}` });
+  if (mayWrite) headers.set("idempotency-key", crypto.randomUUID());
+  const pauses = [...PAUSES_MS];
+  for (;;) {
+    const { status, text } = await fetch(target, { method: "POST", headers, body })
+      .then(async (response) => ({ status: response.status, text: await response.text() }))
+      .catch((cause: unknown) => ({ status: 0, text: String(cause) }));
+    if (status === 200) return (JSON.parse(text) as { results: [Answer] }).results[0];
+    const pause = status === 0 || status === 429 || status >= 500 ? pauses.shift() : undefined;
+    if (pause === undefined) {
+      throw new Error(`D1_ERROR: ${status === 0 ? "no answer" : `HTTP ${status}`}: ${text}`);
+    }
+    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+}

@@ -1,0 +1,51 @@
+import type { D1Database } from "@cloudflare/workers-types";
+import { d1 } from "flotilla-d1";
+import assert from "node:assert/strict";
+import { readFile } from "node:fs/promises";
+import { describe, it } from "node:test";
+import { cluster } from "../api/cluster.js";
+import { lossyProxy } from "../support/lossy-proxy.js";
+import { answersOf, CASES } from "./cases.js";
+
+/** measure/local-d1.mjs records them. */
+const LOCAL_ANSWERS = JSON.parse(
+  await readFile(new URL("../../src/d1/local-answers.json", import.meta.url), "utf8"),
+) as Record<string, string[]>;
+
+describe("the D1 binding", () => {
+  for (const [name, run] of Object.entries(CASES)) {
+    it(`answers as local D1 does: ${name}`, async () => {
+      const database = await cluster.newDatabase();
+      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- its shape must fit
+      const db: D1Database = d1({ url: database.url(), token: database.token });
+      assert.deepEqual(await answersOf(run, db), LOCAL_ANSWERS[name]);
+    });
+  }
+
+  it("repeats a request whose answer is lost, and applies a write once", async (test) => {
+    const database = await cluster.newDatabase();
+    const url = await lossyProxy(test, database.url(), ["INSERT", "WITH", "count"]);
+    const db = d1({ url, token: database.token });
+    await db.exec("CREATE TABLE t (v)");
+    assert.equal((await db.prepare("INSERT INTO t VALUES (1)").run()).meta.last_row_id, 1);
+    await db.prepare("WITH n AS (SELECT 2) INSERT INTO t SELECT * FROM n").run();
+    assert.equal(await db.prepare("SELECT count(*) AS n FROM t").first("n"), 2);
+  });
+
+  it("loses no update among batches that read and then write", async () => {
+    const database = await cluster.newDatabase();
+    const db = d1({ url: database.url().replace(/\/$/, ""), token: database.token });
+    await db.exec("CREATE TABLE t (n); INSERT INTO t VALUES (0)");
+    const steps = [db.prepare("SELECT n FROM t"), db.prepare("UPDATE t SET n = n + 1")];
+    const done = await Promise.all(
+      Array.from({ length: 30 }, () => db.batch<{ n: number }>(steps)),
+    );
+    assert.equal(new Set(done.map(([read]) => read?.results[0]?.n)).size, 30);
+  });
+
+  it("names the cause of a refusal", async () => {
+    const database = await cluster.newDatabase();
+    const db = d1({ url: database.url(), token: "wrong" });
+    await assert.rejects(db.prepare("SELECT 1").all(), /D1_ERROR: HTTP 401: .*token/);
+  });
+});
