@@ -118,6 +118,10 @@ if (process.env.STORE_REPLICAS) {
         const body = { accept_pushes: true, ...more };
         assertError(await account.call(path, { method, body }), 400, /--finalize/);
       }
+      const checkpoints = "/databases/early/checkpoints";
+      assertError(await account.call(checkpoints, { body: { name: "a" } }), 400, /--finalize/);
+      assert.deepEqual(ok(await account.call(checkpoints)), { checkpoints: [] });
+      assertError(await account.call("/databases/missing/checkpoints"), 404);
       await pullNews(replica, database);
       assert.deepEqual(await replica.column(ALL), UNSENT);
 

@@ -99,10 +99,14 @@ public final class Management {
 
   /** Throws while some node may not know what {@code field} asks for. */
   public void checkLevel(int needed, String field) {
-    if (level.get() < needed) {
+    if (!hasLevel(needed)) {
       throw Code.BAD_REQUEST.because(
           field + " can be used once the operator has run `flotilla fleet upgrade --finalize`");
     }
+  }
+
+  public boolean hasLevel(int needed) {
+    return level.get() >= needed;
   }
 
   /** The name of a monthly quota that the account has used up, by what this edge last heard. */

@@ -9,14 +9,14 @@ import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.api.route.Urls;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Service.Handler;
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Address;
 import dev.flotilla.edge.query.Queries;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.wire.shard.TableRules;
 import java.util.LinkedHashMap;
 import java.util.List;
-import dev.flotilla.edge.http.parse.Head;
-import dev.flotilla.runtime.Buffer;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
@@ -73,7 +73,8 @@ final class DatabaseRoutes {
             matching.stream()
                 .filter(endpoint -> endpoint.method().equals(request.method()))
                 .findFirst()
-                .map(endpoint -> callOf(endpoint).serve().apply(authorize(endpoint, request, address)))
+                .map(endpoint ->
+                    callOf(endpoint).serve().apply(authorize(endpoint, request, address)))
                 .orElseGet(() -> Routes.wrongMethod(request, matching.getFirst().method())));
   }
 

@@ -16,6 +16,7 @@ import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Service.Handler;
+import dev.flotilla.edge.operation.Callee;
 import dev.flotilla.edge.operation.OperationCache;
 import dev.flotilla.edge.operation.OperationCall;
 import dev.flotilla.edge.operation.OperationFailure;
@@ -27,13 +28,12 @@ import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.hrana.Value;
 import dev.flotilla.wire.shard.TableRules;
 import java.time.Instant;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
-import java.util.SortedMap;
-import dev.flotilla.wire.hrana.Value;
-import dev.flotilla.edge.operation.Callee;
 
 /** The two calls of an app's end users, below its database's URL. */
 record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns signIns) {
@@ -55,8 +55,7 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
           .build();
 
   void addTo(DatabaseRoutes routes) {
-    routes.addForEndUsers(
-        CALL, _ -> ALL_ROWS, this::call);
+    routes.addForEndUsers(CALL, _ -> ALL_ROWS, this::call);
     routes.addForEndUsers(
         Endpoint.post("/sign-in").with(Trait.HARMLESS),
         _ -> TableRules.getDefaultInstance(),

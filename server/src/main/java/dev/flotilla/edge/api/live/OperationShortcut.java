@@ -48,7 +48,11 @@ final class OperationShortcut implements Shortcut {
     next = known.get(routes.identify(head, key.clear()));
     if (next == null) {
       try {
-        next = routes.ask(OperationApi.CALL, responder.request()).map(OperationApi::calleeOf).orElse(null);
+        next =
+            routes
+                .ask(OperationApi.CALL, responder.request())
+                .map(OperationApi::calleeOf)
+                .orElse(null);
       } catch (Failure refusal) {
         return null;
       }
@@ -77,7 +81,9 @@ final class OperationShortcut implements Shortcut {
   private void respond(Callee callee, OperationCall.Done done, Responder responder) {
     Queries.Result result = done.result();
     if (QueryBodies.isLarge(result.answer())) {
-      api.respond(callee.access(), done).exceptionally(OperationApi::refuse).thenAccept(responder::send);
+      api.respond(callee.access(), done)
+          .exceptionally(OperationApi::refuse)
+          .thenAccept(responder::send);
       return;
     }
     rows.clear();

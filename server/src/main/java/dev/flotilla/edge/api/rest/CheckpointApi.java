@@ -1,5 +1,7 @@
 package dev.flotilla.edge.api.rest;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Scope;
@@ -12,7 +14,9 @@ import dev.flotilla.edge.manage.CheckpointCalls;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.VolumeCheckpoints;
+import dev.flotilla.wire.copy.CheckpointList;
 import dev.flotilla.wire.pages.Checkpoint;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** The calls about a database's checkpoints. */
@@ -45,12 +49,23 @@ public final class CheckpointApi {
   }
 
   private CompletableFuture<?> list(Claims.Api account, ApiCall call) {
-    return calls()
-        .list(account, call.get("name"))
-        .thenApply(all ->
-            ApiJson.object(
-                "checkpoints",
-                all.getCheckpointsList().stream().map(CheckpointApi::view).toList()));
+    return all(account, call.get("name"))
+        .thenApply(
+            all -> ApiJson.object("checkpoints", all.stream().map(CheckpointApi::view).toList()));
+  }
+
+  /** Below their level there are none. A leader that has reached it says so before it answers. */
+  private CompletableFuture<List<Checkpoint>> all(Claims.Api account, String database) {
+    if (management.hasLevel(VolumeCheckpoints.LEVEL)) {
+      return calls().list(account, database).thenApply(CheckpointList::getCheckpointsList);
+    }
+    return management
+        .databases()
+        .describe(account, database)
+        .thenCompose(_ ->
+            management.hasLevel(VolumeCheckpoints.LEVEL)
+                ? all(account, database)
+                : completedFuture(List.of()));
   }
 
   private CompletableFuture<?> delete(Claims.Api account, ApiCall call) {

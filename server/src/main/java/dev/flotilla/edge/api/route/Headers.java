@@ -1,12 +1,12 @@
 package dev.flotilla.edge.api.route;
 
+import com.google.common.base.Ascii;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.http.RequestHead;
+import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.List;
 import java.util.stream.Stream;
-import com.google.common.base.Ascii;
-import dev.flotilla.edge.http.parse.Head;
 
 /**
  * The headers that would change a call's meaning, and are not honoured. Proxies and libraries add
