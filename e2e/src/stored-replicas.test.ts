@@ -8,7 +8,7 @@ import { dirname, join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
-import { assertError } from "./support/http.js";
+import { assertError, ok } from "./support/http.js";
 import { configure, minted } from "./support/reshape.js";
 import { packCluster, setSecrets, unpackCluster } from "./support/stored.js";
 import { openReplica, type TursoReplica } from "./support/turso-replica.js";

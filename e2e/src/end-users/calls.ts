@@ -3,8 +3,8 @@ import { describe, it } from "node:test";
 import { Database, type Created } from "../support/account.js";
 import { run } from "../support/command.js";
 import { Listener } from "../support/events.js";
-import { assertError, ok } from "../support/http.js";
-import { times } from "../support/wait.js";
+import { assertError, call, ok } from "../support/http.js";
+import { eventually, times } from "../support/wait.js";
 import { appKey, cluster, invoke, mint, OPERATIONS, rows, stored, user } from "./app.js";
 
 const TODOS = `${OPERATIONS}
@@ -258,6 +258,30 @@ describe("a stored operation", () => {
     assertError(await invoke(ann, "get", { id: 1 }), 401, /rotated/);
     assertError(await invoke(ann, "get", {}), 401, /rotated/);
     await listener.ended();
+  });
+
+  it("takes and gives values of any size, with the same headers", async () => {
+    const { ann } = await todos(stored("echo", "user", "SELECT $uid, :x, :x"));
+    for (const x of [1, 40_000, 100_000].map((length) => "x".repeat(length))) {
+      const reply = await invoke(ann, "echo", { x });
+      assert.deepEqual(ok(reply).rows, [["ann", x, x]]);
+      assert.match(reply.headers.get("content-type") ?? "", /^application\/json/);
+      assert.match(reply.headers.get("flotilla-database-id") ?? "", /^[\da-f-]{36}$/);
+    }
+  });
+
+  it("judges each call anew after the edge has learned its URL and token", async () => {
+    const { owner, ann } = await todos();
+    assert.deepEqual(await rows(ann, "get", { id: 1 }), [["milk"]]);
+    const [url, request] = [`${ann.url()}call/get`, { token: ann.token, body: { id: 1 } }];
+    assertError(await call(url, { ...request, headers: { "If-Match": "x" } }), 400, /If-Match/);
+    assertError(await call(url, { ...request, method: "PUT" }), 405);
+    assertError(await call(`${url}?x=1`, request), 400);
+
+    const brief = await mint(owner, { user: { sub: "ann" } }, "?expiration=2s");
+    await eventually(async () => {
+      assertError(await invoke(brief, "get", { id: 1 }), 401, /expired/);
+    }, 30_000);
   });
 
   it("is called from the command line", async () => {

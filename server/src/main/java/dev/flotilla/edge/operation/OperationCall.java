@@ -18,17 +18,16 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.sandbox.StoredOperations;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Execute;
-import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.SqlText;
-import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -54,11 +53,12 @@ public final class OperationCall {
   private static final String READ_SQL =
       "SELECT who, steps FROM " + StoredOperations.TABLE + " WHERE name = ? LIMIT 2";
 
-  private static final StreamRequest CLOSE =
-      StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
+  private static final ByteString CLOSE = Queries.closeRequest().toByteString();
 
   /** The answer to a batch that has been committed, and the step whose rows the caller gets. */
   public record Done(Queries.Result result, int step) {}
+
+  private record Batch(Buffer request, int steps) {}
 
   private final ClientLoop clientLoop;
   private final OperationCache cache;
@@ -96,13 +96,25 @@ public final class OperationCall {
     if (cached == null) {
       return readAndRun();
     }
-    StepList batch;
+    Batch batch;
     try {
-      batch = cached.batch(user, arguments);
+      batch = batchOf(cached);
     } catch (Failure perhapsOutOfDate) {
       return readAndRun();
     }
     return run(batch);
+  }
+
+  private Batch batchOf(PreparedOperation operation) {
+    Buffer out = new Buffer();
+    int request = WireWriter.begin(out, PipelineRequest.REQUESTS_FIELD_NUMBER);
+    int run = WireWriter.begin(out, StreamRequest.BATCH_FIELD_NUMBER);
+    int steps = WireWriter.begin(out, RunBatch.BATCH_FIELD_NUMBER);
+    operation.write(user, arguments, clientLoop.context().limits().requestBytes(), out);
+    WireWriter.end(out, steps);
+    WireWriter.end(out, run);
+    WireWriter.end(out, request);
+    return new Batch(out, operation.size());
   }
 
   /** A repeat is the same call even if the operation has been edited since. */
@@ -117,15 +129,15 @@ public final class OperationCall {
     return Fingerprints.regardlessOfSql(key, parts);
   }
 
-  private CompletableFuture<Done> run(StepList batch) {
-    return send(caller, List.of(request(batch)))
+  private CompletableFuture<Done> run(Batch batch) {
+    return send(caller, batch.request)
         .thenCompose(result -> {
           Outcome outcome = OperationJson.outcomeOf(result.answer());
           SqlError error = outcome.error().orElse(null);
           if (error == null) {
             // A repeat gets the first answer, which may be to another number of steps.
             checkState(
-                outcome.succeeded() == batch.getStepsCount() || !caller.idempotencyKey().isEmpty(),
+                outcome.succeeded() == batch.steps || !caller.idempotencyKey().isEmpty(),
                 "an operation has ended its own transaction");
             return completedFuture(done(result, outcome));
           }
@@ -162,7 +174,7 @@ public final class OperationCall {
             StreamRequest.newBuilder().setExecute(Execute.newBuilder().setStmt(read)).build()))
         .thenApply(result -> storedIn(resultsOf(result).getFirst()))
         .thenCompose(this::prepare)
-        .thenApply(operation -> operation.map(it -> it.batch(user, arguments)))
+        .thenApply(operation -> operation.map(this::batchOf))
         .handle((batch, thrown) ->
             thrown != null ? repeatOr(thrown) : batch.map(this::run).orElseGet(this::readAndRun))
         .thenCompose(outcome -> outcome);
@@ -196,11 +208,7 @@ public final class OperationCall {
     }
     List<StepText> steps = stored.parseSteps();
     List<StreamRequest> requests = new ArrayList<>();
-    requests.add(
-        request(
-            StepList.newBuilder()
-                .addAllSteps(PreparedOperation.opening(stored, /* onlyReads= */ true))
-                .build()));
+    requests.add(request(PreparedOperation.opening(stored, /* onlyReads= */ true)));
     for (StepText step : steps) {
       requests.add(
           StreamRequest.newBuilder().setDescribe(SqlText.newBuilder().setSql(step.sql())).build());
@@ -235,7 +243,7 @@ public final class OperationCall {
     if (caller.idempotencyKey().isEmpty()) {
       return failedFuture(refusal);
     }
-    return send(caller, List.of(request(StepList.getDefaultInstance())))
+    return send(caller, encode(List.of(request(StepList.getDefaultInstance()))))
         .thenCompose(result -> {
           Outcome first = OperationJson.outcomeOf(result.answer());
           return first.succeeded() > 0 && first.error().isEmpty()
@@ -246,34 +254,21 @@ public final class OperationCall {
 
   /** For a pipeline that only reads, so that a lost answer leaves no doubt. */
   private CompletableFuture<Queries.Result> look(List<StreamRequest> requests) {
-    return Futures.unavailableIfLost(send(withKey(caller, ""), requests));
+    return Futures.unavailableIfLost(send(withKey(caller, ""), encode(requests)));
   }
 
-  private CompletableFuture<Queries.Result> send(
-      Queries.Caller sender, List<StreamRequest> requests) {
-    PipelineRequest pipeline =
-        PipelineRequest.newBuilder().addAllRequests(requests).addRequests(CLOSE).build();
+  private CompletableFuture<Queries.Result> send(Queries.Caller sender, Buffer requests) {
+    requests.put(CLOSE);
     return clientLoop
         .budget()
         .holding(
             access.tenant(),
-            checkedSize(pipeline),
-            () -> clientLoop.run(access.checkCurrent(), "", Buffer.of(pipeline), sender));
+            requests.size(),
+            () -> clientLoop.run(access.checkCurrent(), "", requests, sender));
   }
 
-  /** Many parameters may each take the same large argument. */
-  private long checkedSize(PipelineRequest pipeline) {
-    long bytes = 0;
-    for (Step step : pipeline.getRequests(0).getBatch().getBatch().getStepsList()) {
-      for (Value value : step.getStmt().getArgsList()) {
-        bytes += value.getSerializedSize();
-      }
-    }
-    if (bytes > clientLoop.context().limits().requestBytes()) {
-      throw Code.TOO_LARGE.because(
-          "the arguments, counted for each step that takes them, are larger than a request may be");
-    }
-    return pipeline.getSerializedSize();
+  private static Buffer encode(List<StreamRequest> requests) {
+    return Buffer.of(PipelineRequest.newBuilder().addAllRequests(requests).build());
   }
 
   private static StreamRequest request(StepList batch) {

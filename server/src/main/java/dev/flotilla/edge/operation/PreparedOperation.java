@@ -1,12 +1,15 @@
 package dev.flotilla.edge.operation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.EndUser;
 import dev.flotilla.edge.operation.StoredOperation.StepText;
+import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.sandbox.StoredOperations;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.DescribeResult;
@@ -46,14 +49,14 @@ final class PreparedOperation {
   private static final Value NULL =
       Value.newBuilder().setNull(Nothing.getDefaultInstance()).build();
 
-  /** A step with no arguments yet, and its parameters in the order of their numbers. */
-  private record Template(Step step, List<String> parameters) {}
+  /** A step's encoded condition, its SQL, and its parameters in the order of their numbers. */
+  private record Template(byte[] condition, byte[] sql, List<String> parameters) {}
 
   final StoredOperation stored;
   private final boolean isForAnyone;
-  private final List<Step> opening;
+  private final byte[] opening;
   private final List<Template> templates = new ArrayList<>();
-  private final Step commit;
+  private final byte[] commit;
 
   /** The names of the caller's arguments, with no colon. */
   private final Set<String> argumentNames = new TreeSet<>();
@@ -62,15 +65,17 @@ final class PreparedOperation {
   PreparedOperation(StoredOperation stored, List<StepText> steps, List<DescribeResult> described) {
     this.stored = stored;
     this.isForAnyone = stored.isForAnyone();
-    this.opening = opening(stored, described.stream().allMatch(DescribeResult::getIsReadonly));
+    this.opening =
+        opening(stored, described.stream().allMatch(DescribeResult::getIsReadonly)).toByteArray();
     for (int i = 0; i < steps.size(); i++) {
-      Stmt.Builder statement =
-          Stmt.newBuilder().setSql(steps.get(i).sql()).setWantRows(i == steps.size() - 1);
       templates.add(
           new Template(
-              step(opening.size() + i, statement), parameters(steps.get(i), described.get(i))));
+              step(GUARD + 1 + i).build().toByteArray(),
+              steps.get(i).sql().getBytes(UTF_8),
+              parameters(steps.get(i), described.get(i))));
     }
-    this.commit = step(opening.size() + steps.size(), Stmt.newBuilder().setSql("COMMIT"));
+    Step.Builder last = step(GUARD + 1 + steps.size()).setStmt(Stmt.newBuilder().setSql("COMMIT"));
+    this.commit = StepList.newBuilder().addSteps(last).build().toByteArray();
 
     List<String> all = templates.stream().flatMap(it -> it.parameters.stream()).toList();
     all.stream()
@@ -82,7 +87,7 @@ final class PreparedOperation {
   }
 
   /** The steps that begin a transaction, and check that the row has not changed. */
-  static List<Step> opening(StoredOperation stored, boolean onlyReads) {
+  static StepList opening(StoredOperation stored, boolean onlyReads) {
     Stmt.Builder guard =
         Stmt.newBuilder()
             .setSql(GUARD_SQL)
@@ -91,16 +96,20 @@ final class PreparedOperation {
             .addArgs(stored.steps())
             .setWantRows(false);
     Stmt.Builder begin = Stmt.newBuilder().setSql(onlyReads ? "BEGIN" : "BEGIN IMMEDIATE");
-    return List.of(Step.newBuilder().setStmt(begin).build(), step(GUARD, guard));
+    return StepList.newBuilder()
+        .addSteps(Step.newBuilder().setStmt(begin))
+        .addSteps(step(GUARD).setStmt(guard))
+        .build();
   }
 
   /**
-   * The batch for one call. Values are bound by position, because Hrana would let an argument named
-   * {@code uid} fill {@code $uid}. Throws if the caller or the arguments do not fit.
+   * Adds the steps of one call to a batch. Values are bound by position, because Hrana would let an
+   * argument named {@code uid} fill {@code $uid}. Throws if the caller or the arguments do not fit.
    *
    * @param user null for a caller who has not signed in, whose parameters are all NULL
    */
-  StepList batch(@Nullable EndUser user, Map<String, Value> arguments) {
+  void write(
+      @Nullable EndUser user, Map<String, Value> arguments, long maxArgumentBytes, Buffer out) {
     if (user == null && !isForAnyone) {
       throw Code.FORBIDDEN.because("the operation " + stored.name() + " needs a user's token");
     }
@@ -109,18 +118,36 @@ final class PreparedOperation {
           "the operation %s takes exactly the arguments %s"
               .formatted(stored.name(), argumentNames));
     }
-    StepList.Builder batch = StepList.newBuilder().addAllSteps(opening);
-    for (Template template : templates) {
-      Stmt.Builder statement = template.step.getStmt().toBuilder();
+    out.put(opening);
+    long argumentBytes = 0;
+    for (int i = 0; i < templates.size(); i++) {
+      Template template = templates.get(i);
+      int step = WireWriter.begin(out, StepList.STEPS_FIELD_NUMBER);
+      int statement = WireWriter.begin(out.put(template.condition), Step.STMT_FIELD_NUMBER);
+      WireWriter.bytes(out, Stmt.SQL_FIELD_NUMBER, template.sql);
       for (String parameter : template.parameters) {
-        statement.addArgs(
+        Value value =
             parameter.startsWith(CALLERS)
                 ? requireNonNull(arguments.get(parameter.substring(1)))
-                : ofUser(user, parameter));
+                : ofUser(user, parameter);
+        argumentBytes += value.getSerializedSize();
+        if (argumentBytes > maxArgumentBytes) {
+          throw Code.TOO_LARGE.because(
+              "the arguments, counted for each step that takes them, are larger than a request may"
+                  + " be");
+        }
+        WireWriter.message(out, Stmt.ARGS_FIELD_NUMBER, value);
       }
-      batch.addSteps(template.step.toBuilder().setStmt(statement));
+      WireWriter.number(out, Stmt.WANT_ROWS_FIELD_NUMBER, i == templates.size() - 1 ? 1 : 0);
+      WireWriter.end(out, statement);
+      WireWriter.end(out, step);
     }
-    return batch.addSteps(commit).build();
+    out.put(commit);
+  }
+
+  /** How many steps a call's batch has. */
+  int size() {
+    return GUARD + templates.size() + 2;
   }
 
   private List<String> parameters(StepText step, DescribeResult described) {
@@ -139,7 +166,7 @@ final class PreparedOperation {
   }
 
   /** It runs only if the step before it has succeeded, and the transaction is still open. */
-  private static Step step(int index, Stmt.Builder statement) {
+  private static Step.Builder step(int index) {
     Condition.Builder condition = Condition.newBuilder();
     condition
         .getAndBuilder()
@@ -147,7 +174,7 @@ final class PreparedOperation {
         .addConds(
             Condition.newBuilder()
                 .setNot(Condition.newBuilder().setIsAutocommit(Nothing.getDefaultInstance())));
-    return Step.newBuilder().setCondition(condition).setStmt(statement).build();
+    return Step.newBuilder().setCondition(condition);
   }
 
   /** A claim that is a list or an object is given as its JSON. */
