@@ -44,4 +44,4 @@ One run on a machine with a load of over 70 on 32 cores, so these are upper boun
 | A restore to one | 30 | 51 ms | 123 ms |
 | A branch with `schema_only` | 30 | 44 ms | 114 ms |
 
-The goal for a checkpoint was 20 ms. Beside its own entry, it waits for the leader's confirmation, the check of a suspension and the audit list.
+On cores that nothing else used, three runs of `e2e/measure/operations.mjs` gave medians of 11.0, 10.4 and 10.3 ms, and the slowest of each 100 took 26.5, 26.3 and 23.9 ms. So the median meets the goal of 20 ms, and the slowest do not. Beside its own entry, it waits for the leader's confirmation, the check of a suspension and the audit list.

@@ -44,19 +44,35 @@ With the first five taken out together, five tests failed, one for each.
 
 ## What a call costs
 
-The goal was 1.2 times the CPU of the bare statement, and it is missed. These are the CPU times of the one node of `flotilla up --sites 1`, for each request, with 16 callers over HTTP. The statement reads or updates one row by its key.
-The four kinds took turns of 4 s, after two rounds to warm up. The machine had a load of 26 to 41 on 32 cores.
+The goal is 1.2 times the CPU of the bare statement. **A write is at about that, and a read misses it.** `e2e/measure/operations.mjs` measures the one node of `flotilla up --sites 1`, with 16 callers over HTTP, in turns of 2 s.
+The statement reads or updates one row by its key. Two builds ran side by side, each on three cores that nothing else used, on a machine whose other cores were busy. These are all five rounds:
 
-| Round | Bare read | Call | Ratio | Bare write | Call | Ratio |
-|---|---|---|---|---|---|---|
-| 1 | 94 µs | 170 µs | 1.8 | 238 µs | 395 µs | 1.7 |
-| 2 | 90 µs | 162 µs | 1.8 | 197 µs | 269 µs | 1.4 |
-| 3 | 75 µs | 151 µs | 2.0 | 214 µs | 292 µs | 1.4 |
+| | Bare | Call, at first | Times | Call, now | Times |
+|---|---|---|---|---|---|
+| Read | 26 to 28 µs | 47 to 54 µs | 1.94; 1.80; 1.86; 1.94; 1.73 | 35 to 38 µs | 1.35; 1.36; 1.32; 1.40; 1.32 |
+| Write | 102 to 119 µs | 144 to 165 µs | 1.44; 1.36; 1.45; 1.45; 1.49 | 127 to 151 µs | 1.26; 1.23; 1.16; 1.19; 1.27 |
 
-It has not been profiled. A call is four statements where the bare one is one, and it takes the edge's general path, with futures and built messages, where a pipeline takes the shortcut.
+We had guessed that a call missed the client loops' engine, or checked its token anew. A profile showed neither: it was a lone read, and the token's check took 1 µs.
+Half of the difference was the edge's general way of serving HTTP, with its map of headers, its routing and its response objects. The other half was the three extra statements.
+
+| Change | Its own gain on a read, by the medians of one run |
+|---|---|
+| A shortcut, which remembers a URL and a token as that of queries does. Its cache is its own, so end users push no query out. | 13 µs |
+| A guard that gives no row, and so does not call `require` | 1 µs, which is within the noise |
+| The batch is written from encoded parts, and not built from messages | 2 µs |
+
+About 6 of the remaining 9 µs are `BEGIN`, the guard and `COMMIT` on the host. Two ways to drop them were considered and not built:
+
+- With no transaction, the guard and the step can see different commits, and an old definition could run on a new schema.
+- A host could skip the guard while the table's pages are unchanged. That needs a new field in every query's message, and code on every query's path, for 3 µs of a call.
 
 ## Fetching keys
 
 A tenant chooses the URL, so fetching is off until the operator names where it may go. The name is resolved once, every address is checked, and the connection goes to one of those. The JDK's HTTP client resolves again by itself, so the fetch is a plain socket on a virtual thread, with Netty's parser. A refused address gives the same failure as an unknown name.
 
 The tests call only their own server on loopback, over plain HTTP. They judge all other addresses with no connection. HTTPS was tried once by hand, on loopback: a certificate for the name passed, and one for another name was refused. No public address has been called.
+
+## Before the finalize
+
+A fleet was rolled from 0.5.0, and every call of checkpoints, stored operations and `flotilla mcp` was tried with one new node, with all new, and after the finalize. Each was honoured, or refused with the step to take.
+One refusal was needless: an agent's `describe` failed, since it lists checkpoints. That list is now empty below level 6. A host of 0.5.0 lets a token for tables write `libsql_operations`, so make that table only once every host is new.

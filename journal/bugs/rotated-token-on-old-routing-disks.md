@@ -18,4 +18,4 @@ An empty replica says the same until it has recovered. If it could copy only fro
 | The replica refuses, as if it were down | An edge that hears from nobody goes by its last answer. One that had been idle since before the rotation would still take the token. The test's second case is that edge. |
 | Wait for a complete round | After a power cut no replica is sure, so one old disk would stop its site's group tokens until the centre was back. |
 
-**Left.** Disks that go back with both marks cannot be told from a power cut. A replica that kept its disk but had missed the rotation is believed, as in any partition. An edge of 0.5.0 ignores the new field.
+**Left.** Disks that go back with both marks cannot be told from a power cut. A replica that kept its disk but had missed the rotation is believed, as in any partition. If all replicas are empty, none answers, and an edge goes by its last answer as it does when all are down. A tester showed that case, and found the others fixed on real nodes. An edge of 0.5.0 ignores the new field.
