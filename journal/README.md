@@ -210,3 +210,4 @@ Each file gives the state of things when it was written, under the names that th
 - [Showing the operator what is hot](what-is-hot.md)
 - [Stored operations, and end users' sign-in](stored-operations.md)
 - [A coding agent's tools](agent-tools.md)
+- [The D1 binding](d1-binding.md)

@@ -1,3 +1,4 @@
+import { split } from "./script.js";
 import { transact, type Options, type Query, type StatementResult } from "./transaction.js";
 import { decode, encode } from "./values.js";
 
@@ -42,10 +43,15 @@ class Session {
 }
 
 class Database extends Session {
-  async exec(sql: string): Promise<{ count: number; duration: number }> {
+  /** Each line is a query. */
+  async exec(lines: string): Promise<{ count: number; duration: number }> {
+    const queries = lines.split("\n").filter((line) => split(line).length > 0);
     try {
-      const results = (await transact(this.options, [{ sql, args: [] }])).flat();
-      return { count: results.length, duration: sum(results, "query_duration_ms") };
+      const results = await transact(
+        this.options,
+        queries.map((sql) => ({ sql, args: [] })),
+      );
+      return { count: results.length, duration: sum(results.flat(), "query_duration_ms") };
     } catch (cause) {
       throw new Error((cause as Error).message.replace(/^D1_ERROR/, "D1_EXEC_ERROR"), { cause });
     }
@@ -80,6 +86,7 @@ class Statement {
   }
 
   first<T = Record<string, unknown>>(): Promise<T | null>;
+  // eslint-disable-next-line @typescript-eslint/unified-signatures -- their defaults differ
   first<T = unknown>(column: string): Promise<T | null>;
   async first(column?: string): Promise<unknown> {
     const [row = null] = (await this.all()).results;

@@ -1,10 +1,8 @@
 /** One statement of a script. */
 export interface Sql {
   text: string;
-  /** Its first word, in lower case. */
-  verb: string;
-  /** It is true of every statement that writes, and of a few that do not. */
-  mayWrite: boolean;
+  /** Its tokens, in lower case. There is at least one. */
+  words: string[];
 }
 
 /** A comment, a literal, a quoted name, a word, or else one character, as SQLite reads them. */
@@ -12,7 +10,6 @@ const TOKEN =
   /--[^\n]*|\/\*[^]*?(?:\*\/|$)|'[^']*'?|"[^"]*"?|`[^`]*`?|\[[^\]]*\]?|[\w$\x80-\uffff]+|[^ \t\n\f\r]/g;
 
 const TRIGGER = /^(?:explain (?:query plan )?)?create (?:temp |temporary )?trigger /;
-const WRITES = new Set(["insert", "update", "delete", "replace"]);
 
 /** A request takes one statement at a time, where D1 takes a script. */
 export function split(script: string): Sql[] {
@@ -20,10 +17,7 @@ export function split(script: string): Sql[] {
   let words: string[] = [];
   let start = 0;
   const finish = (end: number) => {
-    const [verb] = words;
-    if (verb !== undefined) {
-      statements.push({ text: script.slice(start, end), verb, mayWrite: mayWrite(verb, words) });
-    }
+    if (words.length > 0) statements.push({ text: script.slice(start, end), words });
     words = [];
   };
   for (const { 0: token, index } of script.replace(/^\ufeff/, " ").matchAll(TOKEN)) {
@@ -41,10 +35,4 @@ export function split(script: string): Sql[] {
 function isInTriggerBody(words: string[]): boolean {
   const hasEnded = words.at(-2) === ";" && words.at(-1) === "end";
   return TRIGGER.test(words.slice(0, 7).join(" ")) && !hasEnded;
-}
-
-function mayWrite(verb: string, words: string[]): boolean {
-  return verb === "with"
-    ? words.some((word) => WRITES.has(word))
-    : verb !== "select" && verb !== "values";
 }

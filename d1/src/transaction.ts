@@ -1,3 +1,4 @@
+import { checkSelfContained, mayWrite } from "./rules.js";
 import { split } from "./script.js";
 import type { WireValue } from "./values.js";
 
@@ -35,9 +36,6 @@ interface BatchResult {
 type Answer =
   { type: "ok"; response: { result: BatchResult } } | { type: "error"; error: SqlError };
 
-/** Each call has a stream of its own, so one of these would only seem to span calls. */
-const TRANSACTION_VERBS = new Set(["begin", "commit", "end", "rollback", "savepoint", "release"]);
-
 /** Together they outlast a failover. */
 const PAUSES_MS = [100, 500, 1000, 2000, 4000];
 
@@ -48,12 +46,10 @@ export async function transact(options: Options, queries: Query[]): Promise<Stat
   if (all.length === 0 || scripts.some((script) => script.statements.length === 0)) {
     throw new Error("D1_ERROR: No SQL statements detected.");
   }
-  if (all.some((statement) => TRANSACTION_VERBS.has(statement.verb))) {
-    throw new Error("D1_ERROR: a statement cannot begin or end a transaction; use batch()");
-  }
-  const mayWrite = all.some((statement) => statement.mayWrite);
+  checkSelfContained(all);
+  const writes = all.some(mayWrite);
   const steps = [
-    { sql: mayWrite ? "BEGIN IMMEDIATE" : "BEGIN" },
+    { sql: writes ? "BEGIN IMMEDIATE" : "BEGIN" },
     ...scripts.flatMap(({ statements, args }) =>
       statements.map(({ text: sql }, i) => (i < statements.length - 1 ? { sql } : { sql, args })),
     ),
@@ -61,7 +57,7 @@ export async function transact(options: Options, queries: Query[]): Promise<Stat
   ].map((stmt, i) => (i === 0 ? { stmt } : { stmt, condition: { type: "ok", step: i - 1 } }));
 
   const requests = [{ type: "batch", batch: { steps } }, { type: "close" }];
-  const results = resultsOf(await post(options, JSON.stringify({ requests }), mayWrite));
+  const results = resultsOf(await post(options, JSON.stringify({ requests }), writes));
   let next = 1;
   return scripts.map(({ statements }) => results.slice(next, (next += statements.length)));
 }
@@ -80,19 +76,25 @@ function failure({ message, code }: SqlError): Error {
 }
 
 /** A write is repeated under one key, and so is applied once. A read is cheaper without a key. */
-async function post({ url, token }: Options, body: string, mayWrite: boolean): Promise<Answer> {
+async function post({ url, token }: Options, body: string, writes: boolean): Promise<Answer> {
   const target = new URL(`${url.replace(/\/$/, "")}/v3/pipeline`);
   const headers = new Headers({ authorization: `Bearer ${token}` });
-  if (mayWrite) headers.set("idempotency-key", crypto.randomUUID());
+  if (writes) headers.set("idempotency-key", crypto.randomUUID());
   const pauses = [...PAUSES_MS];
+  let doubt = "";
   for (;;) {
     const { status, text } = await fetch(target, { method: "POST", headers, body })
       .then(async (response) => ({ status: response.status, text: await response.text() }))
       .catch((cause: unknown) => ({ status: 0, text: String(cause) }));
     if (status === 200) return (JSON.parse(text) as { results: [Answer] }).results[0];
+    if (writes && (status === 0 || (status >= 500 && status !== 503))) {
+      doubt = " The write may have been applied.";
+    }
     const pause = status === 0 || status === 429 || status >= 500 ? pauses.shift() : undefined;
     if (pause === undefined) {
-      throw new Error(`D1_ERROR: ${status === 0 ? "no answer" : `HTTP ${status}`}: ${text}`);
+      throw new Error(
+        `D1_ERROR: ${status === 0 ? "no answer" : `HTTP ${status}`}: ${text}${doubt}`,
+      );
     }
     await new Promise((resolve) => setTimeout(resolve, pause));
   }

@@ -18,7 +18,8 @@ export function encode(value: unknown): WireValue {
     return Number.isFinite(value) ? { type: "float", value } : { type: "null" };
   }
   if (value instanceof ArrayBuffer) return blob(new Uint8Array(value));
-  if (value instanceof Uint8Array) return blob(value);
+  if (value instanceof Uint8Array || value instanceof Int8Array)
+    return blob(Uint8Array.from(value));
   if (Array.isArray(value) && value.every(isByte)) return blob(value);
   throw new Error(`D1_TYPE_ERROR: a value of type '${typeof value}' cannot be bound`);
 }

@@ -1,7 +1,10 @@
 import type { D1Database } from "@cloudflare/workers-types";
 import { d1 } from "flotilla-d1";
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFile } from "node:fs/promises";
+import { createServer } from "node:http";
+import type { AddressInfo } from "node:net";
 import { describe, it } from "node:test";
 import { cluster } from "../api/cluster.js";
 import { lossyProxy } from "../support/lossy-proxy.js";
@@ -41,6 +44,35 @@ describe("the D1 binding", () => {
       Array.from({ length: 30 }, () => db.batch<{ n: number }>(steps)),
     );
     assert.equal(new Set(done.map(([read]) => read?.results[0]?.n)).size, 30);
+  });
+
+  it("refuses to tell of an earlier call's write", async () => {
+    const database = await cluster.newDatabase();
+    const db = d1({ url: database.url(), token: database.token });
+    await db.exec(`CREATE TABLE changes (v)
+      CREATE TRIGGER noted AFTER DELETE ON changes BEGIN SELECT last_insert_rowid(); END`);
+    const insert = db.prepare("INSERT INTO changes (v) VALUES (7) RETURNING last_insert_rowid()");
+    assert.deepEqual(await insert.raw(), [[1]]);
+    for (const sql of [
+      "INSERT INTO changes VALUES (LAST_INSERT_ROWID ())",
+      "SELECT changes()",
+      "UPDATE changes SET v = 8; SELECT last_insert_rowid()",
+    ]) {
+      await assert.rejects(db.prepare(sql).run(), /sees only its own batch/);
+    }
+    assert.deepEqual(await db.prepare("SELECT v FROM changes").raw(), [[7]]);
+  });
+
+  it("says when a write that has failed may have been applied", async (test) => {
+    const statuses = [504, 401];
+    const edge = createServer((_, reply) => reply.writeHead(statuses.shift() ?? 400).end());
+    await once(edge.listen(0, "127.0.0.1"), "listening");
+    test.after(() => edge.close());
+    const db = d1({
+      url: `http://127.0.0.1:${(edge.address() as AddressInfo).port}`,
+      token: "any",
+    });
+    await assert.rejects(db.prepare("DELETE FROM t").run(), /HTTP 401.*may have been applied/);
   });
 
   it("names the cause of a refusal", async () => {

@@ -24,7 +24,18 @@ async function values(db: D1Database, note: Note) {
   const bytes = new Uint8Array([0, 1, 128, 255, 7]);
   const bound = [
     ...[null, 1, -0.5, 2 ** 40, 1e300, NaN, Infinity, true, false, "", "é\0😀'", undefined, 1n],
-    ...[{}, new Date(0), ["a"], [256], [], [1, 2], bytes, bytes.subarray(1, 3), bytes.buffer],
+    ...[
+      {},
+      new Date(0),
+      ["a"],
+      [256],
+      [],
+      [1, 2],
+      bytes,
+      bytes.subarray(1, 3),
+      bytes.buffer,
+      new Int8Array([-1]),
+    ],
   ];
   for (const value of bound) {
     await note(() => db.prepare("SELECT ?1, typeof(?1), ?1 || ''").bind(value).raw());
@@ -96,7 +107,7 @@ async function batches(db: D1Database, note: Note) {
 }
 
 async function scripts(db: D1Database, note: Note) {
-  await note(async () => (await db.exec(`${TABLE};\nCREATE TABLE log (v)`)).count);
+  await note(async () => (await db.exec(`${TABLE}\n\nCREATE TABLE log (v); SELECT 1;\r\n`)).count);
   const script = `-- a comment; with 'quotes
     CREATE TRIGGER logged AFTER INSERT ON t BEGIN
       INSERT INTO log VALUES (CASE WHEN new.v = ';' THEN 'end;' END); /* ; END; */
@@ -107,7 +118,8 @@ async function scripts(db: D1Database, note: Note) {
   await note(async () => brief(await db.prepare(script).bind("e").all()));
   await note(() => db.prepare("INSERT INTO t (v) VALUES (?); SELECT 1").bind(1).raw());
   await note(() => db.prepare("DELETE FROM log; SELECT * FROM missing").raw());
-  await note(() => db.exec("DELETE FROM log\n; SELECT * FROM missing"));
+  await note(() => db.exec("DELETE FROM log\nSELECT * FROM missing"));
+  await note(() => db.exec("DELETE FROM log\nWHERE 0"));
   await note(() => rowsOf(db, "log"));
 }
 
