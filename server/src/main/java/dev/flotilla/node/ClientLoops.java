@@ -14,6 +14,7 @@ import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.operation.OperationCache;
 import dev.flotilla.edge.operation.SignIns;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.node.cpu.LoopCores;
 import dev.flotilla.node.keys.KeyFetcher;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.netty.NettyLoop;
@@ -69,6 +70,7 @@ final class ClientLoops {
     }
     if (count > 1) {
       HttpServer.balance(servers);
+      LoopCores.watch(Stream.concat(Stream.of(own), loops.stream()).toList());
     }
     this.acceptor = loops.getFirst();
   }

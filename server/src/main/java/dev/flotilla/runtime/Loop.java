@@ -31,6 +31,11 @@ public interface Loop extends Executor {
    */
   default void checkOwner() {}
 
+  /** Whether the node's cores are so busy that saving CPU is worth a short wait. */
+  default boolean isNodeBusy() {
+    return false;
+  }
+
   /** Runs {@code task} after the rest of this turn's work, so that it can act on all of it. */
   default void atEndOfTurn(Runnable task) {
     execute(task);

@@ -104,7 +104,7 @@ public final class CpuShare {
   private static Optional<Times> read() {
     try {
       List<String> counters = Files.readAllLines(COUNTERS);
-      BitSet cores = CoreAffinity.cores();
+      BitSet cores = CoreAffinity.ofProcess().cores();
       return ProcessHandle.current()
           .info()
           .totalCpuDuration()

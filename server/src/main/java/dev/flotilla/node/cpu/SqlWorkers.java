@@ -290,6 +290,7 @@ public final class SqlWorkers implements TurnRunners {
     }
 
     private void work() {
+      LoopCores.leave();
       SELF.set(this);
       Niceness own = new Niceness();
       for (Queued next; (next = take(own)) != null; ) {

@@ -36,9 +36,10 @@ public final class Confirmations {
   }
 
   /**
-   * Calls to a distant follower are half its round trip apart, up to this. Each wakes both nodes
-   * twice, and a read that waits that long anyway can wait a little for company. A client with one
-   * read at a time never does. The figures are in journal/query-links.md.
+   * Calls to a distant follower are half its round trip apart, up to this, and twice as far on a
+   * busy node. Each wakes both nodes twice, and a read that waits that long anyway can wait a
+   * little for company. A client with one read at a time never does. The figures are in
+   * journal/query-links.md.
    */
   private static final long MAX_PAUSE_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -142,7 +143,7 @@ public final class Confirmations {
     }
     questions.clear();
     if (pauseNanos >= LEAST_PAUSE_NANOS) {
-      pausedUntilNanos = loop.nanoTime() + pauseNanos;
+      pausedUntilNanos = loop.nanoTime() + (loop.isNodeBusy() ? 2 * pauseNanos : pauseNanos);
     }
   }
 

@@ -60,6 +60,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
   private final IdleTime idle = new IdleTime();
   private final SingleThreadIoEventLoop eventLoop;
   private final Consumer<Throwable> halt;
+  private volatile boolean isNodeBusy;
 
   /** {@code halt} stops the node. It is given whatever a task throws. */
   public NettyLoop(Consumer<Throwable> halt) {
@@ -81,6 +82,16 @@ public final class NettyLoop implements Loop, AutoCloseable {
   /** How long it has had nothing to do, in all. Any thread may ask. */
   public long idleNanos() {
     return idle.nanos();
+  }
+
+  @Override
+  public boolean isNodeBusy() {
+    return isNodeBusy;
+  }
+
+  /** For any thread. */
+  public void setNodeBusy(boolean busy) {
+    isNodeBusy = busy;
   }
 
   /** Accepts connections on this loop, under {@code tls} unless it is null. */

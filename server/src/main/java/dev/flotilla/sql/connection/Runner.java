@@ -287,7 +287,8 @@ public final class Runner {
   /** Pages serve the next stream only if that is of the same database, and nobody else writes. */
   private int pagesWorthKeeping(boolean isBusy) {
     if (!foundSameContent) {
-      return 0;
+      // A hot database's version changes every few reads, and the next read is likely to share it.
+      return isBusy ? IDLE_PAGES : 0;
     }
     return pool.hasRoom() ? IDLE_PAGES_WITH_ROOM : isBusy ? IDLE_PAGES_IF_BUSY : 0;
   }
