@@ -499,3 +499,9 @@ A tester read the changes of `TrackedTransactionsTest`, `OverrideTest`, `Confirm
 | Test | Change |
 |---|---|
 | `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | Its keyed request is now `INSERT; COMMIT`, with every assertion kept. After a lone `COMMIT` other statements now run, on purpose, and `aKeyedCommitInDoubtCanBeRepeatedOrLeftBehind` holds that. |
+
+## A reused group name
+
+| Test | Change |
+|---|---|
+| `ReachesTest`, and one line of `TokensTest` | They tested the sequence number by which usage told groups apart, which is gone. Two tests of `BillingTest` now check the sums themselves. A tester read the change, and found it as strict. |
