@@ -58,14 +58,15 @@ final class Driver {
   }
 
   /** The hot database gets {@code hotRate}, and the others their share of {@code rate}. */
-  Offer flood(double rate, double hotRate, Consumer<Sample> others, Consumer<Sample> hot) {
+  Offer flood(
+      double rate, double hotRate, Consumer<Sample> others, Consumer<Sample> hot, Tally both) {
     checkArgument(parts.size() == 2, "only the region's load has a hot database");
     Traffic ordinary = parts.getFirst();
     Rates usual = scaledTo(rate).apply(ordinary.workload());
     return new Offer(
         List.of(
-            start(ordinary, doors, usual, new Tally(timeout()), others),
-            start(parts.getLast(), doors, Rates.steady(hotRate, 0), new Tally(timeout()), hot)));
+            start(ordinary, doors, usual, both, others),
+            start(parts.getLast(), doors, Rates.steady(hotRate, 0), both, hot)));
   }
 
   /** Ends as soon as the rate can no longer be held. */

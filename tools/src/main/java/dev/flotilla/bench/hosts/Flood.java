@@ -2,6 +2,7 @@ package dev.flotilla.bench.hosts;
 
 import dev.flotilla.bench.app.Verdict;
 import dev.flotilla.bench.measure.Sample;
+import dev.flotilla.bench.measure.Tally;
 import dev.flotilla.bench.measure.Waits;
 import java.time.Duration;
 import java.util.Locale;
@@ -20,18 +21,21 @@ final class Flood implements Consumer<Sample> {
       throws InterruptedException {
     Flood others = new Flood();
     Flood hot = new Flood();
+    Tally both = new Tally(driver.timeout());
+    both.begin();
     long startNanos = System.nanoTime();
-    Driver.Offer load = driver.flood(rate, hotRate, others, hot);
+    Driver.Offer load = driver.flood(rate, hotRate, others, hot, both);
     Thread.sleep(Duration.ofSeconds(seconds));
     load.stop();
     double took = (System.nanoTime() - startNanos) / 1e9;
     return String.format(
         Locale.ROOT,
-        "flood %s/s for %.0f s: others %s; hot %s",
+        "flood %s/s for %.0f s: others %s; hot %s; generator p99 %.1f",
         hotRate,
         took,
         others.figures(seconds),
-        hot.figures(took));
+        hot.figures(took),
+        both.summary().sendDelay().p99Ms());
   }
 
   @Override

@@ -87,6 +87,12 @@ public final class SmallHosts implements Callable<Integer> {
   @Nullable Integer homes;
 
   @Option(
+      names = "--threads",
+      description =
+          "The generator's threads for each part of the load, which a flood needs more of.")
+  @Nullable Integer threads;
+
+  @Option(
       names = "--servers",
       paramLabel = "CHECKOUT",
       description = "Run the nodes of another checkout or release.")
@@ -131,11 +137,13 @@ public final class SmallHosts implements Callable<Integer> {
             : pinned.start(port, LoadShape.SITES, shape.siteDelayMillis());
     pinned.standAside();
     List<ClusterFile.Edge> homeEdges = cluster.edges().subList(0, homeSites * hostsPerSite);
-    int threads = Math.max(1, pinned.cores().generatorThreads() / workloads.size());
+    int usualThreads = Math.max(1, pinned.cores().generatorThreads() / workloads.size());
     try (Closer closer = Closer.create()) {
       List<Traffic> parts = new ArrayList<>();
       for (Workload workload : workloads) {
-        Workers workers = new Workers(cluster.edges(), threads, workload.timeout());
+        Workers workers =
+            new Workers(
+                cluster.edges(), requireNonNullElse(threads, usualThreads), workload.timeout());
         closer.register(workers::close);
         Workers atHome = workers.only(homeEdges::contains);
         Population population =
