@@ -233,7 +233,8 @@ public final class Node {
     }
     if (REHEARSED_QUERIES > 0) {
       var rehearsal =
-          new StartRehearsal(fleet, sqlite::name, tempDir.resolve("rehearsal"), REHEARSED_QUERIES);
+          new StartRehearsal(
+              fleet, sqlite::name, tempDir.resolve("rehearsal"), sqlMemory, REHEARSED_QUERIES);
       loop.execute(() -> roles.rehearseWith(rehearsal));
     }
   }

@@ -1,5 +1,6 @@
 package dev.flotilla.node;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import ch.qos.logback.classic.Level;
@@ -8,6 +9,8 @@ import ch.qos.logback.classic.turbo.TurboFilter;
 import ch.qos.logback.core.spi.FilterReply;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.node.cpu.Niceness;
 import dev.flotilla.node.rehearsal.Curtain;
 import dev.flotilla.node.rehearsal.RehearsalCalls;
@@ -28,8 +31,7 @@ import org.slf4j.Marker;
 /**
  * Runs a {@link PrivateFleet} under a {@link RehearsalLoad}, beside a real node that leads nothing
  * yet, so that real queries find their code compiled. Nothing that goes wrong in it stops that
- * node. It takes some of the memory that the node's own databases will have. See
- * journal/rehearsal.md.
+ * node. See journal/rehearsal.md.
  */
 final class StartRehearsal implements Curtain.Rehearser {
   private static final Logger LOG = LoggerFactory.getLogger(StartRehearsal.class);
@@ -37,24 +39,40 @@ final class StartRehearsal implements Curtain.Rehearser {
   /** So little that pages and connections are evicted too. */
   private static final long OBJECT_MEMORY_BYTES = 12 << 20;
 
+  /**
+   * What it needs beyond the heap and the direct memory, which the JVM bounds for both. It comes
+   * out of the part for statements, of which a host that leads nothing runs few.
+   */
+  static final long MEMORY_BYTES = 256L << 20;
+
+  /** No account has this id. */
+  private static final Tenant NOBODY = Tenant.of(0);
+
   /** The real node's loop and the first compiler go first. */
   private static final int WEIGHT_DIVISOR = 3;
 
   private final FleetFile real;
   private final Supplier<String> sqliteLibrary;
   private final Path folder;
+  private final FairPool memory;
   private final int queries;
 
   /** {@code folder} must not exist, and is deleted afterward. */
-  StartRehearsal(FleetFile real, Supplier<String> sqliteLibrary, Path folder, int queries) {
+  StartRehearsal(
+      FleetFile real, Supplier<String> sqliteLibrary, Path folder, FairPool memory, int queries) {
     this.real = real;
     this.sqliteLibrary = sqliteLibrary;
     this.folder = folder;
+    this.memory = memory;
     this.queries = queries;
   }
 
   @Override
   public CompletableFuture<Void> start(CompletableFuture<Void> end) {
+    if (!memory.draw(NOBODY, MEMORY_BYTES)) {
+      LOG.warn("No memory is free for a rehearsal, so this node's first queries may be slow");
+      return failedFuture(new IOException("no memory is free"));
+    }
     // This starts the JVM's one thread for time-outs, which must not be born into the rehearsal.
     var _ = new CompletableFuture<>().orTimeout(0, NANOSECONDS);
     // Each thread that the private fleet starts is born into this group.
@@ -85,7 +103,7 @@ final class StartRehearsal implements Curtain.Rehearser {
             WEIGHT_DIVISOR, Thread.ofPlatform().group(cast).name("rehearsal").daemon().factory())
         .newThread(perform)
         .start();
-    return gone;
+    return gone.whenComplete((_, _) -> memory.giveBack(NOBODY, MEMORY_BYTES));
   }
 
   private void silently(ThreadGroup cast, CompletableFuture<Void> end)

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,6 +24,8 @@ class StartRehearsalIT {
 
   private final CompletableFuture<Void> end = new CompletableFuture<>();
 
+  private final FairPool memory = new FairPool(MemoryBudget.STATEMENTS.bytes());
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void itEndsByItsCountAndLeavesNothing(boolean hasTls) throws Exception {
@@ -37,6 +41,7 @@ class StartRehearsalIT {
       assertThat(gone).isNotDone();
       Thread.sleep(50);
     }
+    assertThat(memory.totalDrawn()).isEqualTo(StartRehearsal.MEMORY_BYTES);
     end.complete(null);
     gone.get(3, MINUTES);
 
@@ -51,9 +56,18 @@ class StartRehearsalIT {
     assertThatNothingIsLeft();
   }
 
+  @Test
+  void itDoesNotBeginWithoutItsMemory() throws Exception {
+    memory.overdraw(/* account= */ 1, MemoryBudget.STATEMENTS.bytes());
+
+    assertThat(rehearsal(false, 3_000, "").start(end)).isCompletedExceptionally();
+    memory.giveBack(/* account= */ 1, MemoryBudget.STATEMENTS.bytes());
+    assertThatNothingIsLeft();
+  }
+
   private StartRehearsal rehearsal(boolean hasTls, int queries, String sqlite) throws IOException {
     FleetFile real = PrivateFleet.plan().with("node_tls", hasTls).with("edge_tls", hasTls);
-    return new StartRehearsal(real, () -> sqlite, temp.resolve("rehearsal"), queries);
+    return new StartRehearsal(real, () -> sqlite, temp.resolve("rehearsal"), memory, queries);
   }
 
   private void assertThatNothingIsLeft() throws IOException, InterruptedException {
@@ -62,6 +76,7 @@ class StartRehearsalIT {
     }
     assertThat(threads()).as("the rehearsal's threads").isEmpty();
     assertThat(temp).isEmptyDirectory();
+    assertThat(memory.totalDrawn()).isZero();
     for (Path descriptor : MoreFiles.listFiles(Path.of("/proc/self/fd"))) {
       if (Files.isSymbolicLink(descriptor)) {
         assertThat(Files.readSymbolicLink(descriptor).toString()).doesNotStartWith(temp.toString());
