@@ -15,12 +15,7 @@ public final class Starvation {
 
   private static final long LONG_WAIT_MILLIS = 100;
 
-  /**
-   * A host with such waits is about to refuse queries, so it has no time to see what it can keep.
-   */
-  private static final long URGENT_WAIT_MILLIS = 400;
-
-  private static final int URGENT_WEIGHT = 4;
+  private static final int MAX_URGENCY = 10;
 
   /** Of its cores, or 0 if that is not known. */
   int cpuPercent;
@@ -45,9 +40,12 @@ public final class Starvation {
         && follower.getStrainMillis() < LONG_WAIT_MILLIS;
   }
 
-  /** How much a heartbeat at which it would be relieved counts toward a hand-over. */
+  /**
+   * How much a heartbeat at which it would be relieved counts toward a hand-over. The longer a
+   * host's queries wait, the less time it has to see which shards it can keep.
+   */
   static int urgency(long ownStrainMillis) {
-    return ownStrainMillis >= URGENT_WAIT_MILLIS ? URGENT_WEIGHT : 1;
+    return Math.clamp(ownStrainMillis / LONG_WAIT_MILLIS, 1, MAX_URGENCY);
   }
 
   private int clearlyMorePercent() {
