@@ -39,11 +39,13 @@ public final class ClientLoop {
     LargeMessageLimiter limiter =
         new LargeMessageLimiter(own::nanoTime, Runtime.getRuntime().availableProcessors());
     Budget.Pool pool = edge.budgetPool;
-    return contexts.stream().map(context -> new ClientLoop(context, edge, pool, limiter)).toList();
+    return contexts.stream()
+        .map(context -> new ClientLoop(context, edge, pool, limiter, contexts.size()))
+        .toList();
   }
 
   private ClientLoop(
-      NodeContext context, Edge edge, Budget.Pool pool, LargeMessageLimiter limiter) {
+      NodeContext context, Edge edge, Budget.Pool pool, LargeMessageLimiter limiter, int loops) {
     this.limiter = limiter;
     this.context = context;
     this.bridge = new Bridge(context.loop(), edge.context().loop());
@@ -52,7 +54,7 @@ public final class ClientLoop {
     this.side =
         context.loop().equals(edge.context().loop())
             ? null
-            : queries.deliveries.port.openOn(context.loop());
+            : queries.deliveries.port.openOn(context.loop(), loops);
     this.meter = new QueryMeter(context);
     edge.meters.add(meter);
   }

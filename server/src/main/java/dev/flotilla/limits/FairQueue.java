@@ -46,6 +46,14 @@ public final class FairQueue<T> {
       this.newcomer = new Tenant(account, "no database");
     }
 
+    int longest() {
+      int aside = 0;
+      for (DatabaseLine database : backlogged) {
+        aside = Math.max(aside, database.aside);
+      }
+      return length + aside;
+    }
+
     void givePlaces(DatabaseLine database) {
       int due = Math.min(database.items.size(), PLACES + databases.size());
       for (; database.places < due; database.places++) {
@@ -185,13 +193,23 @@ public final class FairQueue<T> {
   public int longest() {
     int longest = 0;
     for (AccountLine account : rotation) {
-      int aside = 0;
-      for (DatabaseLine database : account.backlogged) {
-        aside = Math.max(aside, database.aside);
-      }
-      longest = Math.max(longest, account.length + aside);
+      longest = Math.max(longest, account.longest());
     }
     return longest;
+  }
+
+  /** The length, at least 1, to which the longer lines must be cut for all to add up to a total. */
+  int fairLength(int total) {
+    int[] lengths = rotation.stream().mapToInt(AccountLine::longest).sorted().toArray();
+    int left = total;
+    for (int i = 0; i < lengths.length; i++) {
+      int even = left / (lengths.length - i);
+      if (lengths[i] > even) {
+        return Math.max(1, even);
+      }
+      left -= lengths[i];
+    }
+    return Integer.MAX_VALUE;
   }
 
   private @Nullable DatabaseLine next(Predicate<Tenant> mayRun) {

@@ -18,9 +18,10 @@ import java.time.Duration;
  * in a {@link FairQueue}, which later turns serve. So turns stay short, and a database waits for
  * its own backlog alone.
  *
- * <p><b>Admission.</b> The loop is overloaded while {@link #CROWD} queries wait, and more keep
- * joining them than its {@link #patience} allows. A tenant whose line is at least half as long as
- * the longest is then refused where its queries enter the node, before work is spent on them.
+ * <p><b>Admission.</b> The loop is overloaded while a {@link Crowd} lasts. A tenant whose line is
+ * at least half as long as the longest is then refused where its queries enter the node, before
+ * work is spent on them. That stops a flood of a few. If twice the crowd lasts all the same, the
+ * load is everybody's, and each line is held to its fair part of one crowd.
  */
 public final class QueryScheduler {
   /** A query that has been admitted. It is either run or refused, once. */
@@ -74,20 +75,23 @@ public final class QueryScheduler {
 
   private static final int BACKLOG = 64;
 
-  /**
-   * No query keeps the loop for a millisecond, so fewer than this a second are no overload. If they
-   * pile up, the node is new or is catching up, and will soon work them off.
-   */
-  private static final int PATIENT_PER_SECOND = 1_000;
-
   /** The joins of this long may come at once, as they do after a pause or a failover. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
 
-  /** After this long with no crowd, the next one is met with all of the patience. */
-  private static final long CALM_NANOS = MILLISECONDS.toNanos(500);
+  /**
+   * A node that is crowded as it starts cannot work off what has piled up during its outage. The
+   * later that is refused, the more new queries are refused with it. See journal/cold-start.md.
+   */
+  private static final Duration YOUNG_PATIENCE = Duration.ofSeconds(2);
 
   /** A query that has waited this long in a crowd has probably been given up, and is not run. */
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(5);
+
+  /**
+   * The same for one in a line that is over its share. Such a line moves slowly, and would hold its
+   * clients' connections for seconds, so that their later queries could not even be refused.
+   */
+  private static final long MAX_EXCESS_WAIT_NANOS = MILLISECONDS.toNanos(250);
 
   private record Waiting(Entry entry, long sinceNanos) {}
 
@@ -103,19 +107,30 @@ public final class QueryScheduler {
   private boolean inTurn;
   private long turnStartNanos;
   private long yieldedNanos;
-  private long crowdedNanos;
+  private final int crowdSize;
+  private final Crowd crowd;
+  private final Crowd doubleCrowd;
 
-  /** Each query that joins a crowd takes a token. */
-  private TokenBucket patience;
+  /** The length of line to which a lasting double crowd holds each account. */
+  private int fairLength = Integer.MAX_VALUE;
 
   /** The length of line at which an account is refused. Zero unless the loop is overloaded. */
   private volatile int share;
 
   public QueryScheduler(Loop loop) {
+    this(loop, /* loops= */ 1);
+  }
+
+  /**
+   * For one of several loops among which the clients are dealt. With a whole crowd for each, their
+   * connections would all be taken before any loop refused, and a flood would wait at its clients.
+   */
+  public QueryScheduler(Loop loop, int loops) {
     this.loop = loop;
-    this.crowdedNanos = loop.nanoTime();
-    this.warmUp = new WarmUp(crowdedNanos);
-    this.patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, crowdedNanos);
+    this.crowdSize = Math.clamp(2L * CROWD / loops, CROWD / 2, CROWD);
+    this.warmUp = new WarmUp(loop.nanoTime());
+    this.crowd = new Crowd(crowdSize, loop.nanoTime());
+    this.doubleCrowd = new Crowd(2 * crowdSize, loop.nanoTime());
   }
 
   /** Whether it is {@link #OVERLOADED}, of this node or of another. */
@@ -135,7 +150,7 @@ public final class QueryScheduler {
    * refusing this node's own clients has not been enough.
    */
   public boolean admitsForwarded(Entry entry) {
-    return waiting.size() < 2 * CROWD || admits(entry.tenant());
+    return waiting.size() < 2 * crowdSize || admits(entry.tenant());
   }
 
   /** Whether many queries of the entry's database are waiting. */
@@ -175,9 +190,9 @@ public final class QueryScheduler {
   private void enqueue(Entry entry, long nowNanos) {
     Tenant tenant = entry.tenant();
     waiting.add(tenant, new Waiting(entry, nowNanos), /* isUrgent= */ entry.continuesStream());
-    if (waiting.size() >= CROWD) {
+    if (waiting.size() >= crowdSize) {
       longest =
-          waiting.size() == CROWD
+          waiting.size() == crowdSize
               ? waiting.longest()
               : Math.max(longest, waiting.lengthFor(tenant));
       joinCrowd(nowNanos);
@@ -185,21 +200,22 @@ public final class QueryScheduler {
   }
 
   private void joinCrowd(long nowNanos) {
-    if (nowNanos - crowdedNanos >= CALM_NANOS) {
-      patience = new TokenBucket(PATIENT_PER_SECOND, PATIENCE, nowNanos);
-    }
-    crowdedNanos = nowNanos;
+    crowd.onJoin(waiting.size(), nowNanos);
+    doubleCrowd.onJoin(waiting.size(), nowNanos);
     if (longest < waiting.size() / 2) {
       // Otherwise it is one tenant's flood, and the others only wait beside it.
       warmUp.onCrowd(waiting.accounts(), nowNanos);
     }
-    patience.take(1, nowNanos);
     updateShare(nowNanos);
   }
 
+  private Duration patience(long nowNanos) {
+    return warmUp.isShort(nowNanos) ? YOUNG_PATIENCE : PATIENCE;
+  }
+
   private void updateShare(long nowNanos) {
-    if (waiting.size() >= CROWD && patience.debtNanos(nowNanos) > 0) {
-      share = Math.ceilDiv(longest, 2);
+    if (crowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)) {
+      share = Math.min(Math.ceilDiv(longest, 2), fairLength);
     } else if (share != 0) {
       share = 0;
     }
@@ -226,6 +242,10 @@ public final class QueryScheduler {
       waiting.charge(Math.min(tookNanos, SLICE_NANOS));
     }
     longest = waiting.longest();
+    fairLength =
+        doubleCrowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)
+            ? waiting.fairLength(crowdSize)
+            : Integer.MAX_VALUE;
     updateShare(nowNanos);
     endTurn();
   }
@@ -249,10 +269,13 @@ public final class QueryScheduler {
   }
 
   private void startNext(long nowNanos) {
-    boolean isCrowded = waiting.size() >= CROWD;
+    boolean isCrowded = waiting.size() >= crowdSize;
     Waiting next = requireNonNull(waiting.poll(_ -> true));
     strain.onWaited(nowNanos - next.sinceNanos, nowNanos);
-    boolean isStale = isCrowded && nowNanos - next.sinceNanos >= MAX_WAIT_NANOS;
+    long waitedNanos = nowNanos - next.sinceNanos;
+    boolean isStale =
+        (isCrowded && waitedNanos >= MAX_WAIT_NANOS)
+            || (waitedNanos >= MAX_EXCESS_WAIT_NANOS && !admits(next.entry.tenant()));
     if (isStale && !next.entry.continuesStream()) {
       next.entry.refuse(OVERLOADED);
     } else {

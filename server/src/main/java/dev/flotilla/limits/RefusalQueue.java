@@ -13,11 +13,17 @@ import java.util.Queue;
  */
 public final class RefusalQueue {
   /** With their next requests, they take about as long as the queries of a turn. */
-  private static final int PER_TURN = 128;
+  private static final int LEAST_PER_TURN = 128;
+
+  /** A cold node's long turns send more, or its backlog would wait at its clients. */
+  private static final long NANOS_PER_REFUSAL = 50_000;
+
+  private static final int MOST_PER_TURN = 512;
 
   private final Loop loop;
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private final Runnable sendSome = this::sendSome;
+  private long sinceNanos;
 
   public RefusalQueue(Loop loop) {
     this.loop = loop;
@@ -26,13 +32,18 @@ public final class RefusalQueue {
   /** Each client has at most one refusal here, which bounds the queue. */
   public void add(Runnable refusal) {
     if (waiting.isEmpty()) {
+      sinceNanos = loop.nanoTime();
       loop.execute(sendSome);
     }
     waiting.add(refusal);
   }
 
   private void sendSome() {
-    for (int i = 0; i < PER_TURN && !waiting.isEmpty(); i++) {
+    long nowNanos = loop.nanoTime();
+    int due =
+        Math.clamp((nowNanos - sinceNanos) / NANOS_PER_REFUSAL, LEAST_PER_TURN, MOST_PER_TURN);
+    sinceNanos = nowNanos;
+    for (int i = 0; i < due && !waiting.isEmpty(); i++) {
       waiting.element().run();
       waiting.remove();
     }

@@ -43,8 +43,13 @@ final class WarmUp {
     }
   }
 
+  /** Whether the node is young, and many accounts have lately crowded it. */
+  boolean isShort(long nowNanos) {
+    return shortUntilNanos - nowNanos > 0;
+  }
+
   boolean admitsCreate(long account, long nowNanos) {
-    if (shortUntilNanos - nowNanos <= 0) {
+    if (!isShort(nowNanos)) {
       return true;
     }
     if (NANOSECONDS.toSeconds(nowNanos) != second) {

@@ -101,9 +101,9 @@ public final class QueryPort {
     return followers.leaderAck(shard, leader);
   }
 
-  /** Call it once for each loop that serves clients, unless that is the node's. */
-  public Side openOn(Loop loop) {
-    QueryScheduler itsScheduler = new QueryScheduler(loop);
+  /** Call it once for each of the {@code loops} that serve clients, unless that is the node's. */
+  public Side openOn(Loop loop, int loops) {
+    QueryScheduler itsScheduler = new QueryScheduler(loop, loops);
     sideSchedulers.add(itsScheduler);
     LoopNetwork network = context.network().openOn(loop);
     QueryCall.Reader itsReader = readers.on(loop, itsScheduler, network);

@@ -11,6 +11,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -104,7 +106,7 @@ class QuerySchedulerTest implements Loop {
     }
   }
 
-  private final QueryScheduler scheduler = new QueryScheduler(this);
+  private QueryScheduler scheduler = new QueryScheduler(this);
   private final Account greedy = new Account(1);
   private final Account modest = new Account(2);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
@@ -172,6 +174,58 @@ class QuerySchedulerTest implements Loop {
       bystander.send();
     }
     assertThat(bystanders).allMatch(it -> it.refused == 0);
+  }
+
+  @Test
+  void norDoesOneInWhichTheirQueriesOutnumberTheFlood() {
+    List<Account> bystanders = LongStream.range(3, 103).mapToObj(Account::new).toList();
+    offer(19, Duration.ofSeconds(5));
+
+    for (int round = 0; round < 3; round++) {
+      for (Account bystander : bystanders) {
+        bystander.unsent = 5;
+        bystander.send();
+      }
+      offer(19, Duration.ofMillis(1));
+    }
+    offer(19, Duration.ofSeconds(1));
+    assertThat(bystanders).allMatch(it -> it.answered == 15);
+  }
+
+  @Test
+  void aFloodIsRefusedThoughEachOfFourLoopsHasFewOfItsConnections() {
+    scheduler = new QueryScheduler(this, /* loops= */ 4);
+    greedy.connections = 400;
+    offer(19, Duration.ofSeconds(5));
+    offer(19, Duration.ofSeconds(5));
+
+    assertThat(greedy.unsent).isZero();
+    assertThat(greedy.answered).isGreaterThan(35_000);
+    assertThat(modest.refused).isZero();
+  }
+
+  /** As after a restart. Each client has one pool of connections for all its accounts. */
+  @Test
+  void anOverloadByManyAccountsLeavesNoBacklogAtTheirClients() {
+    List<Account> accounts = LongStream.range(3, 303).mapToObj(Account::new).toList();
+    accounts.forEach(it -> it.serveNanos = 400_000);
+    RandomGenerator random = new SplittableRandom(1);
+    int due = 20_000;
+    for (long end = now + Duration.ofSeconds(6).toNanos(); now < end; ) {
+      int free = 2_500 - accounts.stream().mapToInt(it -> it.open).sum();
+      long before = now;
+      for (; due > 0 && free > 0; due--, free--) {
+        Account account = accounts.get((int) Math.pow(accounts.size(), random.nextDouble()) - 1);
+        account.unsent = 1;
+        account.send();
+      }
+      offer(0, Duration.ofMillis(1));
+      due += (int) (3 * (now - before) / MILLI);
+    }
+
+    assertThat(due).isLessThan(100);
+    assertThat(accounts.stream().mapToInt(it -> it.answered).sum()).isGreaterThan(12_000);
+    assertThat(modest.refused).isZero();
   }
 
   @Test
@@ -340,6 +394,19 @@ class QuerySchedulerTest implements Loop {
 
     assertThat(greedy.refused).isEqualTo(3_000);
     assertThat(longestTurn).isLessThan(MILLI);
+  }
+
+  @Test
+  void andFewerLongOnes() {
+    RefusalQueue refusals = new RefusalQueue(this);
+    for (int i = 0; i < 3_000; i++) {
+      Query query = new Query(greedy, now);
+      refusals.add(() -> query.refuse(QueryScheduler.OVERLOADED));
+    }
+    otherWorkNanos = 30 * MILLI;
+    offer(0, Duration.ofMillis(250));
+
+    assertThat(greedy.refused).isEqualTo(3_000);
   }
 
   @Test
