@@ -8,7 +8,6 @@ import dev.flotilla.edge.query.FutureAnswer;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.LargeMessageLimiter;
-import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
@@ -80,12 +79,7 @@ public final class ClientLoop {
 
   /** Whether this loop has time for a query that opens a stream. */
   boolean admits(Tenant tenant) {
-    return scheduler().admits(tenant);
-  }
-
-  /** This loop's own. */
-  QueryScheduler scheduler() {
-    return side == null ? queries.deliveries.port.scheduler() : side.scheduler();
+    return side == null ? nodeAdmits(tenant) : side.scheduler().admits(tenant);
   }
 
   /** Whether the node's loop has. It is asked here, so that no query crosses only to be refused. */

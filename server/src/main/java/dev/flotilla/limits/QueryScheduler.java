@@ -67,12 +67,6 @@ public final class QueryScheduler {
    */
   private static final int SPREAD_READS_PER_SLICE = 48;
 
-  /**
-   * So many refusals in a turn mean that more wait to be sent. The next slice is then short, or a
-   * flood's excess would wait for seconds at its clients. See journal/floods.md.
-   */
-  private static final int REFUSALS_PER_SLICE = 96;
-
   /** An account's time in each rotation. What it overdraws, up to a slice, it pays back. */
   private static final long QUANTUM_NANOS = MICROSECONDS.toNanos(50);
 
@@ -110,7 +104,6 @@ public final class QueryScheduler {
   private final Strain strain = new Strain();
   private int longest;
   private int spreadReads;
-  private int refusals;
   private boolean inTurn;
   private long turnStartNanos;
   private long yieldedNanos;
@@ -160,11 +153,6 @@ public final class QueryScheduler {
     return waiting.size() < 2 * crowdSize || admits(entry.tenant());
   }
 
-  /** This loop has spent time on refusing a client's query. */
-  public void onRefused() {
-    refusals++;
-  }
-
   /** Whether many queries of the entry's database are waiting. */
   public boolean hasBacklog(Entry entry) {
     return waiting.size() >= BACKLOG && waiting.asideOf(entry.tenant()) >= BACKLOG;
@@ -189,7 +177,6 @@ public final class QueryScheduler {
       inTurn = true;
       turnStartNanos = nowNanos;
       spreadReads = 0;
-      refusals = 0;
       loop.execute(endTurn);
     }
     if (waiting.size() == 0 && nowNanos - turnStartNanos < SLICE_NANOS && !isCutShort()) {
@@ -254,7 +241,6 @@ public final class QueryScheduler {
       nowNanos += tookNanos;
       waiting.charge(Math.min(tookNanos, SLICE_NANOS));
     }
-    refusals = 0;
     longest = waiting.longest();
     fairLength =
         doubleCrowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)
@@ -278,10 +264,7 @@ public final class QueryScheduler {
     if (isCutShort()) {
       return Math.min(otherWorkNanos / 2, MAX_SLICE_NANOS);
     }
-    long thrifty =
-        refusals < REFUSALS_PER_SLICE
-            ? Math.min(THRIFTY_FACTOR * otherWorkNanos, MAX_THRIFTY_NANOS)
-            : 0;
+    long thrifty = Math.min(THRIFTY_FACTOR * otherWorkNanos, MAX_THRIFTY_NANOS);
     return Math.clamp(Math.max(otherWorkNanos / 2, thrifty), SLICE_NANOS, MAX_SLICE_NANOS);
   }
 
