@@ -16,7 +16,7 @@ public final class RefusalQueue {
   private static final int LEAST_PER_TURN = 128;
 
   /** A cold node's long turns send more, or its backlog would wait at its clients. */
-  private static final long NANOS_PER_REFUSAL = 50_000;
+  private static final long NANOS_PER_REFUSAL = 100_000;
 
   private static final int MOST_PER_TURN = 512;
 

@@ -404,7 +404,7 @@ class QuerySchedulerTest implements Loop {
       refusals.add(() -> query.refuse(QueryScheduler.OVERLOADED));
     }
     otherWorkNanos = 30 * MILLI;
-    offer(0, Duration.ofMillis(250));
+    offer(0, Duration.ofMillis(400));
 
     assertThat(greedy.refused).isEqualTo(3_000);
   }
