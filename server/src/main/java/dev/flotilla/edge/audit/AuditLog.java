@@ -53,7 +53,6 @@ public final class AuditLog {
   private final List<RingSender> senders = new ArrayList<>();
   private final Map<Caller, Ring> rings;
   private Batch unwritten = new Batch();
-  private CompletableFuture<Void> synced = CompletableFuture.completedFuture(null);
   private long lastMicros;
 
   private AuditLog(NodeContext context, ShardClient shards, List<Caller> callers) {
@@ -92,8 +91,12 @@ public final class AuditLog {
 
   /** Completes once the entries so far are on the disk, or that is found slow. It never fails. */
   public CompletableFuture<Void> save() {
+    flush();
     return Futures.within(
-            context.loop(), SYNC_PATIENCE, flush(), () -> Code.UNAVAILABLE.because("late"))
+            context.loop(),
+            SYNC_PATIENCE,
+            context.store().sync(),
+            () -> Code.UNAVAILABLE.because("late"))
         .exceptionally(_ -> null);
   }
 
@@ -136,15 +139,14 @@ public final class AuditLog {
     return this;
   }
 
-  private CompletableFuture<Void> flush() {
+  private void flush() {
     if (unwritten.isEmpty()) {
-      return synced;
+      return;
     }
     context.store().write(unwritten);
-    synced = context.store().syncUnhurried();
+    var _ = context.store().syncUnhurried();
     unwritten = new Batch();
     rings.values().forEach(Ring::onStored);
     senders.forEach(RingSender::wake);
-    return synced;
   }
 }
