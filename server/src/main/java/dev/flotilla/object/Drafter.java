@@ -84,7 +84,7 @@ public final class Drafter implements QueryCall.Reader {
     if (isRead) {
       return run(call, database, carried, base);
     }
-    if (base.isDrafted || !database.lock.isFree()) {
+    if (base.isDrafted || !database.lock.isFree() || !database.lock.hasRoomAfter(0)) {
       return Draft.Skipped.CONTENDED;
     }
     base.isDrafted = true;

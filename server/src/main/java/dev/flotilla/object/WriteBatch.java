@@ -54,8 +54,11 @@ final class WriteBatch {
     this.last = database.pages.head();
   }
 
+  /** A writer that found the log full would run in vain, so those under way count as the last. */
   boolean hasRoom() {
-    return !isBroken && underWay < MAX_UNDER_WAY;
+    return !isBroken
+        && underWay < MAX_UNDER_WAY
+        && database.lock.hasRoomAfter(underWay * database.pages.head().weightBytes);
   }
 
   boolean isIdle() {

@@ -233,10 +233,7 @@ final class Writers {
 
   /** Gives the batch the writers that are next, and ends it if it has none. */
   private void feed(WriteBatch fed) {
-    while (!stopped
-        && fed.hasRoom()
-        && lock.hasRoomAfter(0)
-        && parked.startsWith(WriteBatch.MIN_PART, this::fitsBatch)) {
+    while (!stopped && fed.hasRoom() && parked.startsWith(WriteBatch.MIN_PART, this::fitsBatch)) {
       List<Request> part = parked.removeFirst(WriteBatch.MAX_PART, this::fitsBatch);
       part.forEach(it -> it.onUnparked(node.loop.nanoTime()));
       fed.add(part);

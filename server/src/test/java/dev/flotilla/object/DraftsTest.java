@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.OneDatabase;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.object.session.Draft;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -213,6 +214,34 @@ class DraftsTest extends OneDatabase {
     assertThat(world.await(failing.answer).getResults(0).hasError()).isTrue();
     assertThat(world.await(slow.answer).getResultsList()).allMatch(StreamResult::hasOk);
     assertThat(drafts("stale")).isZero();
+  }
+
+  @Test
+  void noWriteIsDraftedWhileTheLogHasNoRoom() {
+    slowFollowersDisks();
+    CompletableFuture<Answer> large = rig.send(rig.query(database, fill(5_000)));
+    world.runFor(Duration.ofMillis(200));
+
+    assertThat(arrive(rig.query(database, APPEND)).triedOn).isEqualTo(Draft.Skipped.CONTENDED);
+    world.await(large);
+  }
+
+  @Test
+  void norDoesABatchTakeMoreWritersThanItHasRoomFor() {
+    slowFollowersDisks();
+    String eightPages = "INSERT INTO t VALUES (zeroblob(32000))";
+    List<Call> writes =
+        IntStream.range(0, 800).mapToObj(_ -> arrive(rig.query(database, eightPages))).toList();
+    send(writes);
+    writes.forEach(write -> world.await(write.answer));
+
+    assertThat(drafts("kept")).isGreaterThan(700);
+    assertThat(drafts("stale")).isLessThanOrEqualTo(WriteBatch.MAX_PART);
+  }
+
+  private void slowFollowersDisks() {
+    world.machine("b").disk().setSyncTime(Duration.ofMillis(300));
+    world.machine("c").disk().setSyncTime(Duration.ofMillis(300));
   }
 
   @Test
