@@ -13,6 +13,7 @@ import java.util.Locale;
 import java.util.concurrent.Callable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Help.Visibility;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -49,6 +50,12 @@ final class Compare implements Callable<Integer> {
       defaultValue = "0.2",
       description = "The share of Flotilla's queries that enter at another site.")
   double remoteShare;
+
+  @Option(
+      names = "--homes",
+      showDefaultValue = Visibility.NEVER,
+      description = "Only this many of Flotilla's sites have databases.")
+  int homes = Integer.MAX_VALUE;
 
   @Option(
       names = "--home-edges",
@@ -167,7 +174,7 @@ final class Compare implements Callable<Integer> {
               servers,
               clients,
               allCores,
-              new EdgeChoice(homeEdges, remoteShare, balanced),
+              new EdgeChoice(homes, homeEdges, remoteShare, balanced),
               smallHosts ? cores - 1 : 0,
               inOneRegion ? List.of("--regions=1") : List.of(),
               hasTls);

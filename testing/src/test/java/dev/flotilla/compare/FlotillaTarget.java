@@ -102,7 +102,7 @@ final class FlotillaTarget implements Target {
 
   @Override
   public CompletableFuture<Database> create(Tenant tenant) {
-    JsonPort home = edges.get(tenant.number() % edges.size());
+    JsonPort home = edges.get(choice.homeOf(tenant, edges.size()));
     String body = "{\"name\":\"" + tenant.name() + "\",\"group\":\"default\",\"token\":true}";
     return home.post("/v1/organizations/" + ORGANIZATION + "/databases", apiToken, body)
         .thenCompose(created -> {
@@ -111,7 +111,7 @@ final class FlotillaTarget implements Target {
           Database queried =
               (write, id) ->
                   choice.send(
-                      tenant.number(),
+                      tenant,
                       edges.size(),
                       edge -> database.query(edges.get(edge), via, write, id));
           return database.setUp(home).thenApply(_ -> queried);
