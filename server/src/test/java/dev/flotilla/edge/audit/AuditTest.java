@@ -75,6 +75,16 @@ class AuditTest {
   }
 
   @Test
+  void aCallerWaitsForNoOtherSyncToShare() {
+    world.await(world.context("a").store().sync());
+    long before = world.nanos();
+    add("a", Caller.OPERATOR, "/first");
+    world.await(logs.get("a").save());
+
+    assertThat(Duration.ofNanos(world.nanos() - before)).isLessThan(Duration.ofMillis(4));
+  }
+
+  @Test
   void aClockThatIsPutRightDatesLaterCallsRightly() {
     world.machine("a").jumpWallClock(Duration.ofHours(6));
     add("a", Caller.OPERATOR, "/ahead");
