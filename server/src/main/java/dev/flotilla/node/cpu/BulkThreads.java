@@ -23,15 +23,21 @@ public final class BulkThreads {
   private static final Pattern NAMES =
       Pattern.compile("C2 CompilerThre|G1 (Conc|Refine)#\\d+|checkpoint|rocksdb:(low|high)");
 
+  /** Every write waits for it, and it needs a core only for moments. See journal/write-tail.md. */
+  private static final Pattern SYNC = Pattern.compile("sync");
+
   private BulkThreads() {}
 
   /**
-   * Lowers their priority. With the node's JVM options, the first of each kind exists once its
-   * store is open.
+   * Lowers their priority, and lets the log's sync thread pass every other. With the node's JVM
+   * options, the first of each kind exists once its store is open.
    */
   public static void giveWay() throws IOException {
-    for (int threadId : threadIds()) {
+    for (int threadId : threadIds(NAMES)) {
       new Niceness(threadId).shareWith(WEIGHT_DIVISOR);
+    }
+    for (int threadId : threadIds(SYNC)) {
+      new Niceness(threadId).shortenTurns();
     }
   }
 
@@ -40,11 +46,11 @@ public final class BulkThreads {
     return Niceness.sharing(WEIGHT_DIVISOR, threads);
   }
 
-  static List<Integer> threadIds() throws IOException {
+  private static List<Integer> threadIds(Pattern names) throws IOException {
     List<Integer> ids = new ArrayList<>();
     try (DirectoryStream<Path> threads = Files.newDirectoryStream(Path.of("/proc/self/task"))) {
       for (Path thread : threads) {
-        if (isBulk(thread)) {
+        if (isNamed(thread, names)) {
           ids.add(Integer.parseInt(thread.getFileName().toString()));
         }
       }
@@ -52,9 +58,9 @@ public final class BulkThreads {
     return ids;
   }
 
-  private static boolean isBulk(Path thread) {
+  private static boolean isNamed(Path thread, Pattern names) {
     try {
-      return NAMES.matcher(Files.readString(thread.resolve("comm")).strip()).matches();
+      return names.matcher(Files.readString(thread.resolve("comm")).strip()).matches();
     } catch (IOException ended) {
       return false;
     }

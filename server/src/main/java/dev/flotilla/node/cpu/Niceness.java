@@ -25,6 +25,9 @@ public final class Niceness {
   private static final MethodHandle SET_PRIORITY =
       Libc.function("setpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT));
 
+  private static final MethodHandle GET_PRIORITY =
+      Libc.function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT));
+
   // The C library has no function for this call before 2.41.
   private static final long SCHED_SETATTR =
       System.getProperty("os.arch").equals("aarch64") ? 274 : 314;
@@ -74,13 +77,14 @@ public final class Niceness {
 
   /**
    * However low its priority, a thread that has got the core keeps it for its whole turn, which is
-   * some milliseconds. Linux lets it ask for shorter ones since 6.12, and ignored that before.
+   * some milliseconds. One with shorter turns gives it up sooner, and takes it as it wakes. Linux
+   * lets a thread ask for them since 6.12, and ignored that before.
    */
-  private void shortenTurns() {
+  void shortenTurns() {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment attributes = arena.allocate(ATTRIBUTES_BYTES, Long.BYTES);
       attributes.set(JAVA_INT, 0, ATTRIBUTES_BYTES);
-      attributes.set(JAVA_INT, NICENESS_OFFSET, level);
+      attributes.set(JAVA_INT, NICENESS_OFFSET, Libc.call(GET_PRIORITY, PRIO_PROCESS, threadId));
       attributes.set(JAVA_LONG, TURN_OFFSET, TURN_NANOS);
       Libc.call(SYSTEM_CALL, SCHED_SETATTR, threadId, attributes, /* flags */ 0);
     }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -17,7 +18,8 @@ class BulkThreadsTest {
   private static final List<String> BULK = List.of("C2 CompilerThre", "G1 Conc#0", "G1 Refine#0");
 
   /** Every query waits for the first two during a pause. */
-  private static final List<String> URGENT = List.of("GC Thread#0", "VM Thread", "C1 CompilerThre");
+  private static final List<String> URGENT =
+      List.of("GC Thread#0", "VM Thread", "C1 CompilerThre", "sync");
 
   /** In a JVM of its own, because a priority cannot be raised again. */
   @Test
@@ -54,6 +56,7 @@ class BulkThreadsTest {
     private Child() {}
 
     public static void main(String[] arguments) throws IOException, InterruptedException {
+      Thread.ofPlatform().name("sync").daemon().start(new Semaphore(0)::acquireUninterruptibly);
       List<String> names = Stream.concat(BULK.stream(), URGENT.stream()).toList();
       // A thread names itself when it first runs.
       for (int looks = 0; looks < 6_000 && !threads().keySet().containsAll(names); looks++) {
