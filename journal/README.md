@@ -42,6 +42,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Forwarding and confirming from any loop](query-links.md)
 - [A write's SQL on any core](drafts.md)
 - [The target's busiest region](busiest-region.md)
+- [Where a write's and a create's time goes](write-tail.md)
 - [The transport](transport.md)
 - [WebSocket and cursors end at the edge](websocket-at-the-edge.md)
 - [Resending a write exactly once](exactly-once.md)

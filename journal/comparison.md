@@ -301,6 +301,21 @@ Every answer was checked, and none was wrong. Each cell has the three runs in or
 - With 256 clients a query costs more than the 50 to 55 µs of 5fd3ab03. The two commits did not take turns.
 - A read's p99 in the open loop is 2 to 14 times PostgreSQL's, and varies fivefold between runs.
 
+## On 12 cores
+
+The command is in [the manual](../docs/reference/performance.md#beside-other-systems), with the other rows. 9219f978, PostgreSQL and the new build took three turns on an idle machine.
+The new build was e8c500d3 with time stamps in its writes. The machine's host took CPU time from all of the first turn, and from part of the third's 9219f978 or PostgreSQL.
+
+| Queries a second | 9219f978 | The new build | PostgreSQL |
+|---|---|---|---|
+| 256 clients | 79,868; 83,001; 77,426 | 108,172; 120,766; 126,683 | 93,383; 83,993; 95,212 |
+| 1,024 clients | 103,754; 108,167; 112,892 | 129,555; 159,640; 165,102 | 67,331; 87,772; 97,425 |
+| The better of the two, over PostgreSQL's | 1.11; 1.23; 1.16 | 1.39; 1.82; 1.69 | |
+
+- **The goal of 2 is missed.** The new build uses 10.4 of the 12 cores at 63 µs a query, so it needs a cheaper query and no further thread.
+- **The ratio flatters Flotilla.** PostgreSQL used 7 to 8 cores, since the hottest tenant's one backend was full. By CPU for a query, Flotilla is 1.1 to 1.4 times as good. `pg-tuned` was not run.
+- **At 45,000 a second a query costs more than in 9219f978,** 155 µs against 132, while a read's p99 halved. We guess that nine client loops which are each half idle pay more for waking and for their own acks.
+
 ## What is still weak
 
 - A measure of 4 s catches or misses a collection or a flush, so Flotilla's p99 varies sevenfold between runs. Use longer ones for a claim.

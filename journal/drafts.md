@@ -125,7 +125,7 @@ A draft that outlives its object, or a change of the rules, is held by `DraftsTe
 - **The loop still takes about 27 µs for a write.** Applying is a quarter of that, the page cache an eighth, and Raft with its messages a fifth. No other part is over a tenth.
 - **One database is bound by its worker and by the loop alike.** The next step would be one SQLite transaction and one log entry for a whole part of a batch, with a savepoint and a receipt for each writer. That changes the entry's format, and makes history coarser.
 - **An interactive transaction** passes the loop three times, for about 27 µs each, in pieces of at most 4%. Only running its statements without the object would change that.
-- **A WebSocket's query costs its client loop 70 to 85 µs,** against 45 over HTTP. Holding the answer to `open_stream` back for the stream's first result would save a send, which is 9%. It was not built, since a client may wait for that answer.
+- **A WebSocket's query costs its client loop 70 to 85 µs,** against 45 over HTTP. The answer to `open_stream` now waits up to 10 ms for that of a statement which came behind it, and a turn's frames share one TLS record. So a query takes one send and one record, where it took two and three. By the profile those were 12% of the loop.
 - **Hosts of one core gain nothing.** By the profile, a third of their loop is messages between hosts, a quarter is SQL, and writes are under a sixth.
 
 ## Wrong guesses
