@@ -25,8 +25,9 @@ public final class LoopCores {
   /** A node that starts under load needs a core for its compiler. */
   private static final Duration WARM_UP = Duration.ofMinutes(1);
 
-  // The loops' mean share of time in which they have work. A quiet loop is better off on any core.
-  private static final double BUSY = 0.45;
+  // The loops' mean share of a core. One that is quiet, or that other processes keep waiting, is
+  // better off wherever there is room.
+  private static final double BUSY = 0.4;
   private static final double QUIET = 0.3;
 
   private static final Path THREADS = Path.of("/proc/self/task");
@@ -43,7 +44,7 @@ public final class LoopCores {
   private boolean isBusy;
   private long startedThreads;
   private long reviewedNanos = System.nanoTime();
-  private long idleNanos;
+  private long ranNanos;
 
   LoopCores(List<CoreAffinity> loops) {
     this.loops = loops;
@@ -52,16 +53,31 @@ public final class LoopCores {
 
   /** The first of {@code loops} watches them all, and tells each whether the node is busy. */
   public static void watch(List<NettyLoop> loops) {
-    List<CompletableFuture<CoreAffinity>> threads =
+    record Running(long id, CoreAffinity affinity) {}
+    List<CompletableFuture<Running>> asked =
         loops.stream()
-            .map(loop -> CompletableFuture.supplyAsync(CoreAffinity::ofThisThread, loop))
+            .map(loop ->
+                CompletableFuture.supplyAsync(
+                    () ->
+                        new Running(Thread.currentThread().threadId(), CoreAffinity.ofThisThread()),
+                    loop))
             .toList();
     NettyLoop first = loops.getFirst();
-    CompletableFuture.allOf(threads.toArray(CompletableFuture[]::new))
-        .thenRun(() -> {
-          LoopCores cores = new LoopCores(threads.stream().map(CompletableFuture::join).toList());
-          first.execute(() -> first.repeat(WARM_UP, PERIOD, () -> cores.review(loops)));
-        });
+    CompletableFuture.allOf(asked.toArray(CompletableFuture[]::new))
+        .thenRunAsync(
+            () -> {
+              List<Running> threads = asked.stream().map(CompletableFuture::join).toList();
+              LoopCores cores = new LoopCores(threads.stream().map(Running::affinity).toList());
+              first.repeat(
+                  WARM_UP,
+                  PERIOD,
+                  () -> {
+                    long ran = threads.stream().mapToLong(it -> JVM.getThreadCpuTime(it.id)).sum();
+                    boolean isBusy = cores.review(ran, first.nanoTime());
+                    loops.forEach(loop -> loop.setNodeBusy(isBusy));
+                  });
+            },
+            first);
   }
 
   /**
@@ -72,18 +88,17 @@ public final class LoopCores {
     CoreAffinity.ofThisThread().set(CoreAffinity.ofProcess().cores());
   }
 
-  private void review(List<NettyLoop> watched) {
-    long now = System.nanoTime();
-    long idle = watched.stream().mapToLong(NettyLoop::idleNanos).sum();
-    double busy = 1 - (double) (idle - idleNanos) / watched.size() / (now - reviewedNanos);
-    isBusy = busy > (isBusy ? QUIET : BUSY);
-    reviewedNanos = now;
-    idleNanos = idle;
-    watched.forEach(loop -> loop.setNodeBusy(isBusy));
+  /** Takes the CPU time of all the loops so far, and says whether they are busy. */
+  boolean review(long ranSoFarNanos, long nowNanos) {
+    double share = (double) (ranSoFarNanos - ranNanos) / loops.size() / (nowNanos - reviewedNanos);
+    isBusy = share > (isBusy ? QUIET : BUSY);
+    reviewedNanos = nowNanos;
+    ranNanos = ranSoFarNanos;
     if (isBusy || !dealt.isEmpty()) {
       BitSet given = CoreAffinity.ofProcess().cores();
       deal(isBusy && given.cardinality() == loops.size() ? given : new BitSet());
     }
+    return isBusy;
   }
 
   /** With no cores, it sets the loops free. */

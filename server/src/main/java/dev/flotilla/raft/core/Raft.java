@@ -402,9 +402,10 @@ public final class Raft {
     return published;
   }
 
+  @SuppressWarnings("ReferenceEquality") // A leader's is nearly always the same object.
   private void publish() {
     PublishedRole next = Confirmation.roleOf(this);
-    if (!next.equals(published)) {
+    if (next != published && !next.equals(published)) {
       published = next;
     }
   }

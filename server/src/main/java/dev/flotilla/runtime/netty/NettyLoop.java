@@ -79,7 +79,7 @@ public final class NettyLoop implements Loop, AutoCloseable {
     return eventLoop;
   }
 
-  /** How long it has had nothing to do, in all. Any thread may ask. */
+  /** How long it has had nothing to do since this was first asked. Any thread may ask. */
   public long idleNanos() {
     return idle.nanos();
   }

@@ -3,6 +3,7 @@ package dev.flotilla.node.cpu;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -52,6 +53,21 @@ class LoopCoresTest {
       assertThat(child.cores()).isEqualTo(all);
       assertThat(first.cores().cardinality()).isOne();
     }
+  }
+
+  @Test
+  void loopsStayBusyUntilTheyAreWellBelowWhatMadeThemSo() {
+    long ranNanos = 0;
+    long nowNanos = System.nanoTime();
+    List<Boolean> verdicts = new ArrayList<>();
+    for (int percent : List.of(0, 35, 50, 35, 25)) {
+      ranNanos += 2 * percent * 10_000_000L;
+      nowNanos += 1_000_000_000;
+      verdicts.add(cores.review(ranNanos, nowNanos));
+    }
+
+    assertThat(verdicts).containsExactly(false, false, true, true, false);
+    assertThat(first.cores()).isEqualTo(all);
   }
 
   private static CoreAffinity threadOf(ExecutorService executor) {
