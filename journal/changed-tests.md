@@ -489,6 +489,7 @@ A third tester, who wrote none of them, read these changes.
 | `ConfirmationTest`, a later life of the leader | As strict. The test changes the core by hand, and now lets the driver have its turn, since an ack comes from the published role. |
 | `PlantedBug`, with query links | `ACK_FOR_ANOTHER_LEADER_COUNTS` became two bugs of one edit each, as its checks are now in two files. Three others moved with their code, and three are new. |
 | "counts queries that have no answer yet" in `watch/busiest.ts` | Stricter. It read the status as soon as the banner turned, and failed once at that point, probably because the test before it had left slow answers in the window. It now waits for an age of 4 s and a p99 of 3 s first. |
+| `PlacementTest` | Two tests state how many moves a host receives at once. That is now four, where it was two. |
 | The simulated network, and `BackupSimulationTest` | A node that does not know its caller now learns the caller's published record, as the real handshake has it. That is a gentler network. In return, every run with a backup restores its fleet, where those that had grown were skipped. |
 | `SimulationTest.aSeedReplaysExactly` | **Weaker for one seed.** Since writes run as drafts, seed 107 meets the open bug "A lone host". It still runs under the same judge, but is expected to fail for want of the centre. Seed 112 has joined those that must pass. |
 

@@ -91,7 +91,7 @@ class PlacementTest {
   }
 
   @Test
-  void aLostHostIsReplacedTwoShardsAtATimeAndAcrossAFailover() {
+  void aLostHostIsReplacedFourShardsAtATimeAndAcrossAFailover() {
     CatalogRig rig = new CatalogRig(1, Topologies.fleet(3, 2, 2), 3_000).withAccount();
     List<Placement> before = rig.placements();
     rig.world.machine("site-2-a").powerLoss();
@@ -101,7 +101,7 @@ class PlacementTest {
     rig.await(() -> changing(rig) > 0);
     rig.world.machine(rig.sequencer()).crash();
     rig.await(() -> {
-      assertThat(changing(rig)).isLessThanOrEqualTo(2);
+      assertThat(changing(rig)).isLessThanOrEqualTo(4);
       return rig.placements().stream().noneMatch(it -> it.getMembersList().contains("site-2-a"));
     });
 
@@ -136,7 +136,7 @@ class PlacementTest {
     assertThat(rig.stuck()).anyMatch(line -> line.startsWith("27 shards have two members in one"));
     rig.shards.neverSettles = _ -> true;
     rig.runSeconds(30);
-    assertThat(changing(rig)).as("two copies into each host").isEqualTo(4);
+    assertThat(changing(rig)).as("four copies into each host").isEqualTo(8);
     rig.shards.neverSettles = _ -> false;
     rig.awaitHealth();
 
@@ -204,7 +204,7 @@ class PlacementTest {
     fleet.drain(List.of("site-3-a"));
 
     assertThat(Duration.ofNanos(fleet.world.nanos() - start))
-        .as("15 shards, two at a time")
+        .as("15 shards, four at a time")
         .isLessThan(Duration.ofSeconds(12));
   }
 

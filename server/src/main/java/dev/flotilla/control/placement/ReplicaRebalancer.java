@@ -37,7 +37,9 @@ import org.slf4j.LoggerFactory;
  */
 final class ReplicaRebalancer {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRebalancer.class);
-  private static final int COPIES_INTO_A_HOST = 2;
+
+  /** A move spends half of its turn on scrubs and changes of members, so about two of them copy. */
+  private static final int COPIES_INTO_A_HOST = 4;
 
   /** One shard for so many hosts may be moving for the sake of balance alone. */
   private static final int HOSTS_PER_IMPROVEMENT = 10;
