@@ -78,7 +78,7 @@ A create's body was parsed twice on the protocol loop, once for the audit list, 
 All of a host's loops took a hot database's connections from one stack, so each connection kept changing cores. A thread now prefers the one that it last used, and a schema that moves 256 times gets another. It gained nothing on the idle machine either, so commit 00fa7823 is reverted.
 On the Intel cores this showed no gain beyond the noise: a query cost 183 µs without it, and 179 and 186 with it.
 
-## Where it stands
+## Where that left it
 
 Commit 9b2334a5 has all of the above, with paced confirmations and larger batches of writers. So these gains are of the changes together. It took turns with 9219f978, and no answer was wrong.
 The region was measured for 30 s, after 22 s at half of the load and 23 s at all of it. Every request was answered, and every query within a second. The first run lost 2% of its CPU time to the machine's host.
@@ -111,6 +111,68 @@ These had 12,000 databases and 24 s of warm-up, and a peak was held for only 8 s
 At the peak of eight cores, a write's median was 330 to 440 ms and the host used 7.1 cores just below it. So the protocol loop and the cores fill at about the same rate.
 
 On hosts of one core, side by side and under two minutes old, a query of `bin/load usual 5000` among 6,000 databases cost 473, 479 and 486 µs in the release, and 493, 473 and 497 now.
+
+## The cores were not all in use
+
+The next guess was that a query had to get cheaper. But a hot site of four cores had a p99 of 16 to 26 ms while it used only 2.9 of them, so the scheduler was traced first.
+Unless it says otherwise, this section's figures are from 12 Intel cores of a busy machine: `bin/load region --cores 4,2,2 --homes 1 --databases 9000`, with the data in memory.
+Variants took turns in one warm cluster, in random order.
+
+### One client loop had half the work of the others
+
+Over 15 s, the three client loops ran for about 67, 32 and 68% of the time, and the same one stayed light. Connections are dealt in turn, but requests are not.
+The generator, like most pools, uses the connection that it got back last. After a burst those are the slowest loop's, so we think that loop attracts the load. We saw the imbalance, and did not trace its cause.
+
+A busy loop now passes connections to the idlest one as it answers them: see `LoopBalance`. Four spans of 4 s each, at 32,000 queries a second:
+
+| p99 in ms | Hot read | Hot write | First answer |
+|---|---|---|---|
+| As before, with `HomeCore` | 14, 10, 18, 13 | 28, 14, 25, 21 | 90, 52, 81, 72 |
+| Without it | 16, 11, 13, 11 | 26, 14, 17, 15 | 98, 52, 55, 52 |
+| With it, and the balance | 14, 18, 14, 10 | 20, 33, 24, 13 | 78, 101, 88, 52 |
+| **The balance alone** | 12, 10, 13, 9 | 16, 14, 15, 12 | 60, 50, 55, 48 |
+
+So the balance's own gain is small here, and much of it is the worst span. `HomeCore` held a loop on whichever core it had, even if another loop had the same one. It is deleted.
+On the idle machine at 80,000 a second the two changes together showed no gain: a hot read's p99 was 45, 79 and 105 ms before, and 104, 43 and 77 after.
+
+### A compaction kept a whole core
+
+On the idle machine, compactions ran for 65% of a core and waited for only 11%, though they have a ninth of a loop's weight. Linux wakes a thread on an idle core, or else on its last, and a core with a thread at nice 10 is not idle.
+So during a compaction the five loops and the workers shared four cores, and the hot site needs more than four. That explains the bursts which came at any time.
+
+A thread that spins at nice 10 stood in for a compaction. These are geometric means of the p99 in six spans of 3 s, at 38,000 a second.
+
+| | Ordinary read | Hot read | Ordinary write | Hot write | First answer |
+|---|---|---|---|---|---|
+| Free loops, beside that thread | 67 | 112 | 121 | 172 | 326 |
+| **Each loop on a core of its own** | 31 | 32 | 57 | 63 | 164 |
+| Free loops, and that thread as `SCHED_IDLE` | 22 | 23 | 32 | 36 | 108 |
+| Free loops, with no such thread | 29 | 27 | 44 | 44 | 122 |
+| **Each on its own core,** with none | 21 | 21 | 34 | 36 | 109 |
+
+On 40 real sites, a core for each loop cut the median read by 8 to 26%, and `SCHED_IDLE` by 8 to 16%. `LoopCores` now deals the cores while the loops are busy.
+`SCHED_IDLE` did better above, since workers can use that core too. It was not taken: a process without privileges cannot undo it, so a tenant whose scans fill every core would stop the compactions, and in the end all writes.
+
+### Smaller changes
+
+| Change | Its own gain |
+|---|---|
+| A busy node leaves 2 ms between a loop's calls for acks, and not 1 | On the idle machine at 80,000 a second, a query cost 154, 146 and 149 µs against 156, 151 and 162. A hot read's p99 was 209, 30 and 31 ms against 104, 43 and 77. The Intel cores showed no gain. |
+| A busy connection keeps six pages after the first read of a version | 2% of a read's SQL, which is 0.4 µs. That was timed inside the node, with up to eight pages. |
+
+### What gained nothing
+
+| Try | Outcome |
+|---|---|
+| A connection for each thread, once more, timed inside the node | A hot read's SQL fell from 15.5 to 15.0 µs, and an ordinary one's rose from 27.4 to 28.5. |
+| No copies, on the idle machine at 80,000 a second | A hot read's p99 was 99, 123 and 83 ms, against 104, 43 and 77. The ordinary median fell from 6.2 to 5.6 ms. |
+| Loops at nice -5, or workers as `SCHED_BATCH` | No better, in runs that lost too much time to the machine's host to say more. |
+| Looking for locks | Client loops were blocked for 0.2% of their time. |
+| Looking at the first moments of a hot database | Its first 50 ms have about 170 slow queries, which is 0.1% of those in its 5 s. |
+
+The fleet's CPU for a query is a poor meter of such changes. What a loop saves, it spends on shorter turns and more packets: from 65,000 to 80,000 a second, the client loops' CPU rose by only 9%.
+
+@@FINAL@@
 
 ## What was not kept, or not built
 
