@@ -167,6 +167,7 @@ On 40 real sites, a core for each loop cut the median read by 8 to 26%, and `SCH
 | A connection for each thread, once more, timed inside the node | A hot read's SQL fell from 15.5 to 15.0 µs, and an ordinary one's rose from 27.4 to 28.5. |
 | No copies, on the idle machine at 80,000 a second | A hot read's p99 was 99, 123 and 83 ms, against 104, 43 and 77. The ordinary median fell from 6.2 to 5.6 ms. |
 | Loops at nice -5, or workers as `SCHED_BATCH` | No better, in runs that lost too much time to the machine's host to say more. |
+| Turns of 0.3 ms for the loops and workers, beside the [sync thread's](write-tail.md) | In seven spans each, a hot write's median p99 was 27 ms with them and without. |
 | Looking for locks | Client loops were blocked for 0.2% of their time. |
 | Looking at the first moments of a hot database | Its first 50 ms have about 170 slow queries, which is 0.1% of those in its 5 s. |
 

@@ -161,25 +161,16 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
             channel.pipeline().remove(this);
             partOfFrame.clear();
             Moved moved = new Moved(channel, tls, DelayLine.remove(channel));
-            channel
-                .deregister()
-                .addListener(_ -> target.execute(() -> register(target, moved, onMoved)));
+            target.adopt(
+                channel,
+                () -> onMoved.accept(moved),
+                () -> {
+                  if (moved.tls != null) {
+                    moved.tls.close();
+                  }
+                });
           }
         });
-  }
-
-  private static void register(NettyLoop target, Moved moved, Consumer<Moved> onMoved) {
-    target
-        .group()
-        .register(moved.channel)
-        .addListener(outcome ->
-            target.runOrHalt(() -> {
-              if (outcome.isSuccess() && moved.channel.isOpen()) {
-                onMoved.accept(moved);
-              } else if (moved.tls != null) {
-                moved.tls.close();
-              }
-            }));
   }
 
   /** Sends as the lane asks. */

@@ -147,6 +147,28 @@ public final class NettyLoop implements Loop, AutoCloseable {
     schedule(LAST_ACCEPT, listener::close);
   }
 
+  /**
+   * Takes a channel from the loop on which this is called. Then {@code onArrived} runs on this
+   * loop, unless the channel has closed, and {@code onLost} runs on either.
+   */
+  public void adopt(Channel channel, Runnable onArrived, Runnable onLost) {
+    channel
+        .deregister()
+        .addListener(_ -> {
+          if (channel.isOpen()) {
+            execute(() -> register(channel, onArrived, onLost));
+          } else {
+            runOrHalt(onLost);
+          }
+        });
+  }
+
+  private void register(Channel channel, Runnable onArrived, Runnable onLost) {
+    eventLoop
+        .register(channel)
+        .addListener(done -> runOrHalt(done.isSuccess() && channel.isOpen() ? onArrived : onLost));
+  }
+
   public Class<? extends SocketChannel> clientChannel() {
     return EpollSocketChannel.class;
   }

@@ -26,30 +26,13 @@ public final class Transit extends ChannelInboundHandlerAdapter {
   public static void move(Channel channel, NettyLoop target, Runnable onArrived) {
     Transit transit = new Transit();
     channel.pipeline().addLast(transit);
-    channel
-        .deregister()
-        .addListener(_ -> {
-          if (channel.isOpen()) {
-            target.execute(() -> transit.register(channel, target, onArrived));
-          } else {
-            transit.discard();
-          }
-        });
-  }
-
-  private void register(Channel channel, NettyLoop target, Runnable onArrived) {
-    target
-        .group()
-        .register(channel)
-        .addListener(outcome ->
-            target.runOrHalt(() -> {
-              if (outcome.isSuccess() && channel.isOpen()) {
-                onArrived.run();
-                passOn(channel.pipeline().context(this));
-              } else {
-                discard();
-              }
-            }));
+    target.adopt(
+        channel,
+        () -> {
+          onArrived.run();
+          transit.passOn(channel.pipeline().context(transit));
+        },
+        transit::discard);
   }
 
   private void passOn(ChannelHandlerContext context) {
