@@ -209,6 +209,10 @@ class QuerySchedulerTest implements Loop {
   void anOverloadByManyAccountsLeavesNoBacklogAtTheirClients() {
     List<Account> accounts = LongStream.range(3, 303).mapToObj(Account::new).toList();
     accounts.forEach(it -> it.serveNanos = 400_000);
+    // One line stays long whatever is refused, and the others must not be measured by it.
+    greedy.hasStream = true;
+    greedy.connections = 400;
+    greedy.unsent = 100_000;
     RandomGenerator random = new SplittableRandom(1);
     int due = 20_000;
     for (long end = now + Duration.ofSeconds(6).toNanos(); now < end; ) {
@@ -224,6 +228,7 @@ class QuerySchedulerTest implements Loop {
     }
 
     assertThat(due).isLessThan(100);
+    assertThat(accounts.stream().mapToInt(it -> it.open).sum()).isLessThan(1_200);
     assertThat(accounts.stream().mapToInt(it -> it.answered).sum()).isGreaterThan(12_000);
     assertThat(modest.refused).isZero();
   }
