@@ -260,3 +260,39 @@ Refusing sooner gained at most 3 s, which is within the noise, and would also re
 Only the first compiler alone gained clearly, and it gives up the peak. Holding the second compiler back for a crowded node's first half minute is the thing to try next, but a thread whose priority was lowered cannot raise it again.
 
 One thing was kept, and not timed alone: `SqlDrill` took 4 to 5% of the core until second 24, beside real queries. It now ends at the first wake.
+
+## The backlog was the cause
+
+The share of answers stood at about 75% for 25 s, and then jumped to 100. A host that was only short of CPU would have climbed by degrees. So a trial build logged each second's counts.
+This is one host of three, after everything was killed under 7,000 queries a second. Its part was 2,333.
+
+| Second | 5 to 9 | 14 | 17 | 21 | 26 | 31 | 35 |
+|---|---|---|---|---|---|---|---|
+| Arrived | 2,766 in all | 1,138 | 2,417 | 3,826 | 3,642 | 4,881 | 2,386 |
+| Answered | 44 | 1,255 | 1,773 | 2,565 | 2,689 | 3,823 | 2,526 |
+| Refused | 0 | 0 | 48 | 1,175 | 942 | 1,318 | 1 |
+| Waiting for the loop | 20 | 2,149 | 2,893 | 3,442 | 3,086 | 1,756 | 2 |
+
+**The host could have kept up from second 21.** It spent the next 14 s on the queue that had grown at its clients, and refused a quarter of the new queries meanwhile.
+The loop was meant to keep 512 waiting, and kept 3,000. It refused only lines that were half as long as the longest. Accounts get equal time, so the longest line hardly moved, and 300 shorter ones took every connection.
+That is also why refusing sooner had gained nothing: the same rule still chose whom to refuse. Our first guess, that the workers' queue of wakes held the connections, was wrong. It had under 60.
+
+These are single runs on a busy Intel machine, and each row adds to the one above.
+
+| Build | Queries a second | 99% answered from second |
+|---|---|---|
+| As it was | 7,000; 8,000 | 37; 35, and over 40 twice |
+| If twice the crowd lasts, each line is held to an even part of one. Also 512 refusals a turn, and a cache with profiles. | 7,000 | 24 |
+| A query in a line that is over its share is refused after 250 ms | 8,000 | 24 |
+| A young node that many accounts crowd bears 2,000 arrivals and not 8,000 | 8,000 | 22 |
+| That, with the usual cache | 8,000 | 22 |
+| That, without the even parts | 8,000 | Over 32 |
+
+The even parts have a patience of their own. A flood uses the first one up, and its bystanders would then be refused after any pause.
+The price is that more queries are refused in seconds 10 to 20: about 70% and not 30. Those that were served then had waited up to 10 s.
+
+| Compilers, tried again | Outcome |
+|---|---|
+| The first alone | 26 s against 35, though only the second run had a profiler. In seconds 20 to 40 the second compiler has 7.5% of the core, the first 4.5%, and the first's code 35%. |
+| `Tier2ProfileDelayFactor=2000`, with no profiling while the second compiler has a queue | No gain |
+| Holding the second compiler back for a while | On paper. No option of the JVM can be changed for that at run time, an excluded method stays excluded, and a thread's priority cannot be raised again. |

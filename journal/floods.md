@@ -42,3 +42,27 @@ A refusal costs a read and a write of a socket. If that is a fifth of a query, r
 ## Creates
 
 A young node rationed creates whenever 512 queries of 16 accounts waited, even if nearly all were the hot database's. It no longer does if half are one tenant's.
+
+## A second look
+
+**The generator was full.** It had 7 threads for the hot database, and a thread sends 15,000 to 20,000 a second. So the rows of 160,000 and 240,000 above measured it. A flood now prints how late it was, and `--threads` gives it more.
+
+**Four loops never had their crowds.** Each had 680 of the connections, and by our estimate about 190 of those wait elsewhere. Four or more client loops now refuse at 256 waiting each.
+A bound on a database's queries under way was set aside on paper, since a distant database has thousands under way with no overload.
+
+By a profile on an Intel core, a refusal costs 15 to 20 µs: about 12 in the kernel, for the read, the write and the polling, and the rest for HTTP and JSON. A hot database's answer costs about 55.
+One core therefore refuses at most about 35,000 a second beside the other tenants, and three times its peak sends it 40,000. **So on one core the excess cannot all get a quick 429,** whatever the rule. Leaving the JSON unread would save a sixth.
+
+These ran on three hosts of one core, on a busy machine, once each. The hot database's peak was about 16,000 a second, and no other tenant's query failed. Waits are p50/p99 in ms.
+
+| Try | Offered | The others' p99 | The hot one's answers a second | A refusal's wait |
+|---|---|---|---|---|
+| 128 refusals a turn | 32,000, twice | 57; 58 | 16,360; 17,643 | 226/436; 170/472 |
+| One for each 50 µs of the turn, up to 512, beside that run | 32,000, twice | 111; 109 | 16,170; 17,878 | 70/223; 32/226 |
+| That, with a short slice for queries after many refusals (9538d600) | 30,000 | 144, against 162 | 15,167 | 96/322, against 185/463 |
+| The same | 50,000 | 169, against 169 | 20,267 | 1,516/5,235, against 990/2,738 |
+| 128 a turn | 45,000 | 64 | 22,359 | 1,092/2,417 |
+| 512 a turn | 48,000 | 141 | 19,861 | 936/3,269 |
+
+Quicker refusals cost the others as much as they gain the flood, and the flood should pay. So a loop sends more than 128 only in turns of over 13 ms, which a cold node has.
+The hot database is another one every 5 s, so when its clients fall behind, two hosts answer at once. That is why the last rows are above the peak.

@@ -46,6 +46,11 @@ The host's resident memory went from 890 MiB to 1,470 during that rehearsal, its
 The clients were back in second 14, and all shards in second 29. The p99 of each 5 s was 13 to 27 ms, and no query or create failed.
 A run with no rehearsal had 12 to 126 ms, but its machine's host took much of its CPU, so that the steady p99 was 18 ms and not 7. It proves little.
 
+## Its memory
+
+The JVM bounds the heap and the direct memory for both fleets together. Outside the heap, a host grew by about 120 MiB during one rehearsal. It now draws 256 MiB from the part for statements, of which a host that leads nothing runs few, and does not rehearse without them.
+A part of its own would be lost to the caches for the rest of the node's life. The draw is a reservation: what bounds the use is the fixed count of queries.
+
 ## A rolling upgrade
 
 The step `upgrade` stops the next host as soon as the last one's `/ready` allows. No query failed, but the worst 5 s had a p99 of 1,425 ms, and 676 creates got 429.
@@ -54,5 +59,6 @@ It now says so only when its own are back. On hosts of three cores at 16,000 a s
 
 ## Not built
 
-Preloading the databases that were hot. A follower sees only writes, and cannot know the statements, which are a third of a wake. On hosts of one core, wakes and the edge's cold caches are the 70 ms that are left.
-A standing spare process was measured only in the study. It makes a crash of every process cost 1 s, holds 650 MiB or more, and does nothing when a machine is lost.
+**Preloading the databases that were hot.** A profile of the 0.5 s after each of two hand-overs gave the new leader's SQL workers, which do the wakes, 14 and 17% of the core. The compilers had 36 and 27%.
+A follower cannot keep a database's object or its pages, since it does not follow their versions. It could only open a connection, load the schema and fill the store's cache, which is under a third of a wake.
+So a preload would spare about 5% of a core for a second, for a new message and a second way to run SQL. As the clients come, the first compiler has 25% and tokens 4%.

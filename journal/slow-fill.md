@@ -27,3 +27,18 @@ The reading of definitions, `RedefinedTables`, `ProgramWeight` and `StatementSha
 | `-XX:Tier2ProfileDelayFactor=10`; `=2000` | 62; 66 |
 | `-XX:TieredStopAtLevel=1` | 81 |
 | `-XX:+AOTCompileEagerly` | 96 |
+
+## Where the minute goes
+
+This is one fill of 61 s on a busy Intel machine, with a profile of another.
+
+| Part | |
+|---|---|
+| Making 300 accounts, one after another, each with a token | 10.5 s, with the cores partly idle. On a node a minute old, the two calls take 16 and 9 ms, and each may wait 4 ms for its audit entry's sync. |
+| The 36,000 databases | 50 s, with all three cores full: about 4.2 ms each |
+| Of that, SQL workers | 36%: compiling 9, running 15, loading the schema 2, and callbacks into Java 4 |
+| The loop | 29%: applying the log 6, messages 6, HTTP and tokens 7, the catalog 2 |
+| The compilers | 26%, in a run that gave the second one twice its usual share |
+| Checkpoints, flushes and syncs | 6% |
+
+For 41 s a database may cost 2.5 ms, or 40% less. No piece of our own code is over 1.7%, and the first compiler alone fills as fast (66 s against 65). A warm JVM is what is missing, and JDK 25 cannot save one.

@@ -28,3 +28,7 @@ The step `slow` of `bin/load region` puts two busy processes on each of a host's
 
 The changes were timed only together, once, on hosts of three cores at 16,000 queries a second on a busy machine. The p99 of each 5 s was 4,919, 78 and 74 ms for databases led elsewhere, of which none failed.
 For the slow host's own it was 10,000, 643 and 86 ms, and 1,431 of those queries got 429. So it recovers in 5 to 10 s, and the goal of 5 s is missed. The old code was not run at that size.
+
+The weight of a wait is now in proportion to it, from 1 at 100 ms to 10 at a second, which is a simpler rule. By arithmetic that saves up to a second, and it was not timed alone.
+Before that change, a host of one core at 4,500 queries a second gave its shards up 5 to 6 s after it lost its CPU. The share takes about 2 s to show, and the waits take as long to grow.
+The others' p99 cannot stay under 25 ms meanwhile, since a fifth of their queries enter at other edges than their own, the slow one among them.
