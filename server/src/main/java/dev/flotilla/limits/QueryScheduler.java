@@ -18,10 +18,10 @@ import java.time.Duration;
  * in a {@link FairQueue}, which later turns serve. So turns stay short, and a database waits for
  * its own backlog alone.
  *
- * <p><b>Admission.</b> The loop is overloaded while a {@link Crowd} lasts. A tenant whose line is
- * at least half as long as the longest is then refused where its queries enter the node, before
- * work is spent on them. That stops a flood of a few. If twice the crowd lasts all the same, the
- * load is everybody's, and each line is held to its fair part of one crowd.
+ * <p><b>Admission.</b> The loop is overloaded while a {@linkplain QueryCrowd crowd} lasts. A tenant
+ * whose line is at least half as long as the longest is then refused where its queries enter the
+ * node, before work is spent on them. That stops a flood of a few. If twice the crowd lasts all the
+ * same, the load is everybody's, and each line is held to its fair part of one crowd.
  */
 public final class QueryScheduler {
   /** A query that has been admitted. It is either run or refused, once. */
@@ -108,8 +108,8 @@ public final class QueryScheduler {
   private long turnStartNanos;
   private long yieldedNanos;
   private final int crowdSize;
-  private final Crowd crowd;
-  private final Crowd doubleCrowd;
+  private final QueryCrowd crowd;
+  private final QueryCrowd doubleCrowd;
 
   /** The length of line to which a lasting double crowd holds each account. */
   private int fairLength = Integer.MAX_VALUE;
@@ -129,8 +129,8 @@ public final class QueryScheduler {
     this.loop = loop;
     this.crowdSize = Math.clamp(2L * CROWD / loops, CROWD / 2, CROWD);
     this.warmUp = new WarmUp(loop.nanoTime());
-    this.crowd = new Crowd(crowdSize, loop.nanoTime());
-    this.doubleCrowd = new Crowd(2 * crowdSize, loop.nanoTime());
+    this.crowd = new QueryCrowd(crowdSize, loop.nanoTime());
+    this.doubleCrowd = new QueryCrowd(2 * crowdSize, loop.nanoTime());
   }
 
   /** Whether it is {@link #OVERLOADED}, of this node or of another. */

@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import java.time.Duration;
 
 /** Tells a queue that stays long from one that a pause or a failover has filled for a moment. */
-final class Crowd {
+final class QueryCrowd {
   /**
    * No query keeps the loop for a millisecond, so fewer than this a second are no overload. If they
    * pile up, the node is new or is catching up, and will soon work them off.
@@ -22,7 +22,7 @@ final class Crowd {
   private TokenBucket joins;
 
   /** With fewer than {@code size} waiting, there is no crowd. */
-  Crowd(int size, long nowNanos) {
+  QueryCrowd(int size, long nowNanos) {
     this.size = size;
     this.joinedNanos = nowNanos;
     this.joins = new TokenBucket(BEARABLE_PER_SECOND, Duration.ZERO, nowNanos);
