@@ -72,6 +72,21 @@ class CatalogFaultsTest {
     run(seed, FLEETS_OF_REGIONS, this::injectFaultOfAnySize);
   }
 
+  /** Its nodes store the catalog in another way, from wherever they are when it rises. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void theSameHoldsAtTheNewestLevel(long seed) {
+    run(
+        seed,
+        FLEETS,
+        () -> {
+          if (random.nextInt(4) == 0) {
+            rig.reachNewestLevel();
+          }
+          injectFault();
+        });
+  }
+
   private void run(long seed, List<Topology> fleets, Runnable fault) {
     rig = new CatalogRig(seed, fleets.get((int) (seed % fleets.size())), 3_000).withAccount();
     world = rig.world;
