@@ -125,6 +125,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The control side of a create](cost-of-a-create.md)
 - [A create with its migration, seed, first query and delete](whole-create.md)
 - [The cost of a lifecycle](cost-of-a-lifecycle.md)
+- [What a change costs the catalog](cost-of-a-change.md)
 - [Changing the fleet while it runs](changing-the-fleet.md)
 - [Upgrades that roll](rolling-upgrades.md)
 - [The oldest peer is not the oldest folder](oldest-peer-and-oldest-folder.md)

@@ -499,7 +499,7 @@ A tester read the changes of `TrackedTransactionsTest`, `OverrideTest`, `Confirm
 
 | Test | Change |
 |---|---|
-| `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | Its keyed request is now `INSERT; COMMIT`, with every assertion kept. After a lone `COMMIT` other statements now run, on purpose, and `aKeyedCommitInDoubtCanBeRepeatedOrLeftBehind` holds that. |
+| `TrackedTransactionsTest.onlyTheRepeatOfAKeyedRequestThatMayHaveCommittedReachesItsHost` | Its keyed request is now `INSERT; COMMIT`, with every assertion kept. After a lone `COMMIT` other statements now run, on purpose, and `aKeyedCommitInDoubtCanBeRepeatedOrLeftBehind` holds that. A tester found it as strict. |
 
 ## A reused group name
 
