@@ -66,8 +66,8 @@ enum PlantedBug {
   /** Other threads then still speak for the old leader after the vote for a new one has left. */
   ACK_OUTLIVES_A_VOTE(
       "raft/core/Raft",
-      "if (!next.equals(published))",
-      "if (!next.equals(published) && !next.equals(PublishedRole.Following.NOBODY))"),
+      "&& !next.equals(published))",
+      "&& !next.equals(published) && !next.equals(PublishedRole.Following.NOBODY))"),
   EDGE_REUSES_AN_ACK(
       "shard/QueryPort",
       "return followers.leaderAck(shard, leader);",
