@@ -203,6 +203,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Where the time goes on forty sites](where-the-time-goes.md)
 - [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)
+- [The scale of release 0.5.0](scale-of-0.5.0.md)
 - [When a follower may give up its state](whole-quorum.md)
 - [What became of the doubts about the promises](promises.md)
 - [Proxies, poolers and other clients](proxies-and-poolers.md)

@@ -17,7 +17,7 @@ Those five sites showed a gain from a new layout, which leaves two questions for
 4. What are the waits of this release's code at the full load, and does it get through the four faults in time? Five sites have neither the regions nor the feed's tree.
 5. How does the load that a fleet carries grow with its sites? The same machines can run fleets of 3, 5, 10 and 20 sites side by side afterwards.
 
-Every figure below is from a single run on [shared virtual machines](../docs/operate/scale.md#the-machines), unless it says otherwise. Waits are in ms, less the round trip to a database's site.
+Every figure below is from a single run on [shared virtual machines](scale-of-0.5.0.md#the-machines), unless it says otherwise. Waits are in ms, less the round trip to a database's site.
 
 ## Where the second run's slow reads were
 

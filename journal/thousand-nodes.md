@@ -24,7 +24,7 @@ One question remains for the customer's 40 sites, which [last ran](slowest-perce
 Five sites come first. Queries and hot reads have become cheaper since three hosts a site were chosen, so one or two larger hosts may now be quicker.
 The last run's warm-up then refused many of the hot databases' writes. Three more sites beside it ask whether the new short turns after 48 spread reads cause that.
 
-Every figure below is from a single run on [shared virtual machines](../docs/operate/scale.md#the-machines), unless it says otherwise. Waits are in ms, less the round trip to a database's site.
+Every figure below is from a single run on [shared virtual machines](scale-of-0.5.0.md#the-machines), unless it says otherwise. Waits are in ms, less the round trip to a database's site.
 
 ## A thousand nodes, twice
 
