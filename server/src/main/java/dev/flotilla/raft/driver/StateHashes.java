@@ -14,16 +14,18 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Hashes this node's copies of shards at their scrub entries, one at a time. A hash holds a
+ * Hashes this node's copies of shards at their scrub entries, usually one at a time. A hash holds a
  * snapshot of the whole store, and with it the space of all that is deleted meanwhile. So one that
  * would have to wait, or that nobody asks for, is given up, and its leader tries again later.
  */
 public final class StateHashes {
   /** Between two chunks, unless a move waits. A node then reads at most 50 MiB a second. */
   private static final Duration PAUSE = Duration.ofMillis(10);
+
+  /** One thread hashes no faster than a host receives copies, and so would hold up a drain. */
+  private static final int AWAITED_AT_ONCE = 2;
 
   private static final Duration MAX_WAIT = Duration.ofSeconds(2);
 
@@ -61,11 +63,10 @@ public final class StateHashes {
   private final Map<Integer, Job> latest = new HashMap<>();
   private final Deque<Job> queue = new ArrayDeque<>();
 
-  /** The job whose chunk is being read. */
-  private @Nullable Job reading;
+  /** The jobs of which a chunk is being read. */
+  private final Set<Job> reading = new HashSet<>();
 
-  /** A step is under way, or due. */
-  private boolean isBusy;
+  private boolean isPausing;
 
   public StateHashes(NodeContext context, Tuning tuning) {
     this.context = context;
@@ -78,9 +79,7 @@ public final class StateHashes {
     latest.put(member.shard(), job);
     queue.add(job);
     watch(job);
-    if (!isBusy) {
-      step();
-    }
+    step();
   }
 
   private void watch(Job job) {
@@ -93,7 +92,7 @@ public final class StateHashes {
               boolean isUnwanted =
                   now - job.askedNanos > MAX_UNASKED.toNanos()
                       || (!job.isAwaited && now - job.steppedNanos > MAX_WAIT.toNanos());
-              if (job != reading && isUnwanted && queue.contains(job)) {
+              if (!reading.contains(job) && isUnwanted && queue.contains(job)) {
                 latest.remove(job.member.shard(), job);
                 end(job);
               } else if (queue.contains(job)) {
@@ -145,26 +144,38 @@ public final class StateHashes {
   }
 
   private void step() {
-    isBusy = !queue.isEmpty();
-    if (!isBusy) {
-      return;
+    queue.stream()
+        .filter(it -> it.isAwaited && !reading.contains(it))
+        .limit(AWAITED_AT_ONCE - reading.size())
+        .toList()
+        .forEach(this::read);
+    if (reading.isEmpty() && !isPausing && !queue.isEmpty()) {
+      read(queue.getFirst());
     }
-    Job job = queue.stream().filter(it -> it.isAwaited).findFirst().orElse(queue.getFirst());
-    reading = job;
+  }
+
+  private void read(Job job) {
+    reading.add(job);
     Futures.on(
         context.loop(),
         job.reader.step(chunkBytes, job::add),
         step -> {
-          reading = null;
+          reading.remove(job);
           job.steppedNanos = context.loop().nanoTime();
           if (latest.get(job.member.shard()) != job || isEndedBy(job, step)) {
             end(job);
           }
           if (queue.stream().anyMatch(it -> it.isAwaited)) {
             step();
-          } else {
-            context.loop().schedule(PAUSE, this::step);
+          } else if (!isPausing) {
+            isPausing = true;
+            context.loop().schedule(PAUSE, this::endPause);
           }
         });
+  }
+
+  private void endPause() {
+    isPausing = false;
+    step();
   }
 }

@@ -40,6 +40,9 @@ final class Audits {
   private final Function<List<Correction>, CompletableFuture<Void>> log;
   private boolean running;
 
+  /** The last pass found no doubt, and none has come since, so the store need not be read. */
+  private boolean isClear;
+
   Audits(
       View store,
       int shard,
@@ -57,6 +60,7 @@ final class Audits {
   void doubt(long index, long account, Batch batch) {
     Correction doubt = Correction.newBuilder().setAccount(account).setDoubtedAt(index).build();
     batch.put(Space.STATE, key(account), doubt.toByteArray());
+    isClear = false;
   }
 
   /** Part of applying a correction. False if the account has come into doubt again. */
@@ -77,7 +81,7 @@ final class Audits {
 
   /** Makes a pass over the accounts in doubt, unless one is under way. For the leader. */
   void run(ShardClient shards) {
-    if (!running) {
+    if (!running && !isClear) {
       running = true;
       runFrom(0, shards).whenComplete((_, _) -> running = false);
     }
@@ -91,6 +95,7 @@ final class Audits {
       }
     }
     if (doubts.isEmpty()) {
+      isClear = account == 0;
       return completedFuture(null);
     }
     // An account whose shards are moving a database, or do not answer, waits for the next pass.
