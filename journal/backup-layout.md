@@ -36,7 +36,9 @@ Bundles are a buffer in front of the old layout, so retention, forks and places 
 
 A folder gets no bundles. Its requests are free, and it keeps a layout in which each change is a file of its shard.
 
-The listing that notices a lost object ran every 20 s for each shard. No form of that fits the budget, so in a bucket a host now reviews one log every 4 minutes. That is a weaker promise, and the manual says so. An emptied bucket is still noticed in one round.
+The listing that notices a lost object ran every 20 s for each shard. At first no form of that seemed to fit the budget, and a host reviewed one log every 4 minutes.
+The mistake was to list by folder. One request lists 1,000 objects across folders, so a *patrol* now takes one such page every 10 s, and skips what its node's logs do not need. It only casts doubt, and the old review judges.
+It replaced a check of one shard's last object in each round, so the requests fell. A host with 180 GB needs about an hour for a pass. Matching 0.5.0 there would take a listing for each shard again.
 
 ## Lag
 
@@ -61,7 +63,16 @@ An import is paced by holding back the answers to its parts. Queries are not pac
 
 A new snapshot still reads and hashes the whole shard on its leader. Tracking changed keys would save that, but a mistake in it would give a wrong snapshot, where this can only upload too much.
 
-Sharing has a price: a part that rots in the store spoils every snapshot that names it. A part that is missing is uploaded again.
+Sharing has a price: a part that rots in the store spoils every snapshot that names it.
+
+| Option | Verdict |
+|---|---|
+| Read each shared part before a snapshot names it | $2,700 a month for 18 TB, which is more than all the rest. |
+| Compare the listing's ETags | They are stored beside the object, and do not show rot. |
+| Delete a damaged part, so that any leader sees it missing | One bad read would destroy a good last copy. |
+| Read each part once a week, when its name and the date say, and put a bad one again under its old name | Chosen, for $650. It mends the older snapshots too. A leader that is lost between the find and the upload leaves it for another week. |
+
+A damaged manifest used to stop its log's backup for good, since every review failed on it. It now brings a new snapshot.
 
 Parts end with a database's pages, and the manifest has each one's range of keys. So an idle database could later be served from the parts that a record names.
 
@@ -75,7 +86,7 @@ Three hosts and a control node shared three cores of a machine whose load was ov
 | 50 writes a second over all shards: the same | 2,431; 3,453 | 200; 328 |
 | Bytes of log that those writes uploaded | 6.3 MB | 3.1 MB, in bundles and again in segments |
 
-A check of one shard's last object in each round was added afterwards, which is 45 more cheap requests. A quarter of what is left is each host's listing of `replaced`.
+With the patrol, an idle fleet of 15 shards made 128 and 248. With those writes it made 219 and 333, and one of 37 shards 219 and 311. A fifth of that is each host's listing of `replaced`.
 
 | A shard of 2.0 GB, with 827 databases | | The gain of |
 |---|---|---|
@@ -97,9 +108,15 @@ On an idle machine of 32 cores, three fleets ran side by side on one disk, for a
 | Refill of 2.5 GB | 14, 10, 16 | 12, 11, 11 |
 | The drain after it | Over 90 | 36, 32, 31 |
 
-The gains of overlapping and of pacing were not measured apart, and no import of 10 GiB was tried. The drain misses its goal of 1.5 times the refill, and what it now waits for was not found out.
+The gains of overlapping and of pacing were not measured apart, and no import of 10 GiB was tried. The drain is taken up [below](#drains).
+
+The cost at the peak was measured on an idle machine, with nodes on four cores, their folders in memory, and another fleet at work on other cores. In turn, no backup gave 34,032, 35,222 and 39,295 queries a second, and a bucket 33,672, 28,477 and 32,248.
+That is 8% between the medians, and 13% between the means. The p99s at 70% of each peak were 18, 101 and 122 ms against 23, 18 and 15. Where the time goes was not looked into.
 
 With seeds 1 to 99, the simulator found no fault in the new layout. It caught each of three planted ones at seed 1: a collector that ignores manifests, a new leader that does not copy bundles, and a sweep that does not.
+
+A fleet that had grown did not restore there, and that was put down to old fleet files. The cause was the simulator's own: a real node shows its record to one that does not know it, and a simulated one did not. Real nodes restore.
+With that mended, 35 seeds that reshape were clean. A later seed found [a late note that misled restores](bugs/late-note-misleads-restore.md), and 80 more were clean after its fix.
 
 ## Scrubs
 
@@ -107,6 +124,18 @@ A drain after a refill must wait for scrubs, which paused 50 ms after each 512 K
 
 A hash holds a snapshot of the whole store from its log entry on. Taking the snapshot later is not possible, since all copies must hash the same entry. So one that has waited 2 s is given up, and its leader tries again.
 That works only if nodes are mostly idle, so a routine scrub reads five times as fast as before, and a leader rests after a long one.
+
+## Drains
+
+A drain's log showed each move holding its turn for 2 to 4 s, of which it copied for 1.3 s. The rest was a change of members, and for half of the shards a scrub. After the last move, two reviews take 2 to 4 s more.
+
+| Seconds, for 2.5 GB | Refill | The drain after it |
+|---|---|---|
+| Two moves into a host at once; idle machine, in turn with the next row | 10.7, 11.1, 10.6 | 26.4, 25.3, 24.3 |
+| Four | 12.2, 11.2, 10.6 | 16.2, 17.2, 18.2 |
+| Four; then eight; on a busy disk | 16.8; 16.2 | 19.3; 21.4 |
+
+Eight gained nothing, since each host hashed one shard at a time. With four, another account's p99 for writes during the drain rose from 12 or 13 ms to between 16 and 25. That for reads stayed at 6 to 7.
 
 ## A shard's size
 

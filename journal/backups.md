@@ -40,7 +40,7 @@ was rejected by reasoning: a target that has taken over may be acknowledging wri
 
 ## Measurements
 
-The manual has the machine and the commands. The cost, at 41df6a21, in the order of the runs:
+These are from eight cores, with `flotilla bench overload` against nodes on four of them. The cost, at 41df6a21, in the order of the runs:
 
 | Backup | Peak | p99 at 70%, ms | Greatest lag, s | Objects |
 |---|---|---|---|---|
@@ -68,8 +68,6 @@ The second commit has other changes too, so neither difference is known to be th
 
 ## What is left
 
-- A database's restore replays its whole shard. Parts of a snapshot are in key order, so an index in the manifest would let it read only that database's pages.
 - A move in the lost seconds can leave its account's `databases` and `storage_bytes` off. A trimmed feed cannot tell a move from a delete.
 - A move from a restored shard to one that is then founded empty is never settled, so its database answers 503 and cannot be deleted.
-- The simulator does not run the uploader, which blocks. `UploaderTest` steps it against a fake log, and `LeaderLogTest` runs Raft's side in the simulator.
-- Objects are not compressed or encrypted.
+- Objects are not encrypted.
