@@ -103,7 +103,7 @@ On three cores, the two client loops are full while the node's loop is two third
 | Never draft | 46; 42; 48 | 10.2 |
 | Draft unless this loop's scheduler has a backlog and that of the node's loop has none | 41; 46; 45 | 15.9 |
 
-So drafts cost such a host about an eighth of its mixed peak, as the study's lending did. The third row wins most of it back with no switch by cores. It is not built in yet.
+So drafts cost such a host about an eighth of its mixed peak, as the study's lending did. The third row wins most of it back with no switch by cores. It was not built in, because this load had no lifecycles. With them the third core is not idle: in `bin/load region` on hosts of three cores, a query cost the two client loops 87 µs together, and the protocol loop, the workers and the syncs 61.
 
 Hosts of one core ran side by side at 5,000 queries a second, with no lifecycles. A query cost 302, 303 and 274 µs before, and 303, 302 and 299 after, the last under the profiler.
 

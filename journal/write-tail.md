@@ -54,6 +54,7 @@ Variants took turns in that one cluster, for six spans each. These are the media
 | The sync thread's wait for a core, over all spans | 3.1 | 1.1 |
 
 The ranges overlap, and pooled over all spans the writes' p99s were no shorter. So only the sync thread got short turns, since its gain was also there in each of nine local spans. Lowering the client loops' priority showed nothing beyond the local machine's drift.
+A later trial on 12 Intel cores, with one site at 85% and eight spans each, had a write's p99 at 25 (15 to 63) without short turns and 19 (17 to 33) with them. That includes the sync thread's gain.
 
 | Other change | Its own gain |
 |---|---|
