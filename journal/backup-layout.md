@@ -134,8 +134,10 @@ A drain's log showed each move holding its turn for 2 to 4 s, of which it copied
 | Two moves into a host at once; idle machine, in turn with the next row | 10.7, 11.1, 10.6 | 26.4, 25.3, 24.3 |
 | Four | 12.2, 11.2, 10.6 | 16.2, 17.2, 18.2 |
 | Four; then eight; on a busy disk | 16.8; 16.2 | 19.3; 21.4 |
+| Four, with two awaited hashes at once; on a busy disk | 14.7, 13.1 | 17.2, 17.2 |
 
-Eight gained nothing, since each host hashed one shard at a time. With four, another account's p99 for writes during the drain rose from 12 or 13 ms to between 16 and 25. That for reads stayed at 6 to 7.
+Eight gained nothing, probably since each host hashed one shard at a time. The last row changes that, but was not run on an idle machine, so the aim of 1.5 times is not proven.
+With four, another account's p99 for writes during the drain rose from 12 or 13 ms to between 16 and 25. On the busy disk it was 30 to 70. That for reads stayed at 6 to 7 on the idle machine.
 
 ## A shard's size
 

@@ -20,8 +20,12 @@ A trace of the loop's reads during 4,000 queries found four sources: applying co
 | For writes | 32.1, 26.7, 33.5 | 14.3, 25.0, 15.8 |
 | The loops' reads from the disk in 10 s | 2,862, 2,572, 3,296 | 1,472, 1,553, 1,595 |
 
-The goal was 12 ms. In a second trace, nearly all that was left was upkeep which reads the same keys every second, and two thirds of it was the ledger's search for audits. That search now stops once it has found none.
-The rest is the catalog's trimming, heartbeats, jobs and the placer's figures. A real kernel would keep those keys cached.
+The goal was 12 ms. On a store whose compactions had ended, nearly all that was left was upkeep which reads the same keys every second, and two thirds of it was the ledger's search for audits. That search now stops once it has found none.
+
+That was expected to meet the goal, and did not. Two more runs, just after a fill and on a busy disk, gave 199 and 37 ms, with about 2,000 reads on the loops. A third, with 4 ms for each read and a trace, broke down into elections and waits of 11 s.
+In that trace the loop read records again that had just been fetched, or should have been. The likely cause is that 256 KiB and 20 tables cannot hold what one read of an unsettled store needs, so the choice above, only to warm the cache, fails there.
+
+What to try next: hand the value over, keep `Terms.idAt` in memory, and move the reads of `DeletedAccounts`, `JobDesk`, `LoadMeter`, `Trimmer` and a new leader's scans off the loop.
 
 ## Caches
 
