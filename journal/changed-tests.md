@@ -522,3 +522,4 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `HomeCoreTest` | Deleted with the code that it tested. |
 | `ArchitectureTest`, `StartRehearsalIT`, `BulkThreadsTest`, the simulator's `Client` | Stricter, or as strict with a new error code. |
 | `PlantedBug`, the tests of witnesses, the chart's test | Only names and helpers changed. |
+| `QuerySchedulerTest`, `CatalogFaultsTest` | Stricter. They gained cases, and lost none. |
