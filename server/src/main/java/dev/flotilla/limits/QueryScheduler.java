@@ -201,12 +201,17 @@ public final class QueryScheduler {
 
   private void joinCrowd(long nowNanos) {
     crowd.onJoin(waiting.size(), nowNanos);
-    doubleCrowd.onJoin(waiting.size(), nowNanos);
+    doubleCrowd.onJoin(besideLongest(), nowNanos);
     if (longest < waiting.size() / 2) {
       // Otherwise it is one tenant's flood, and the others only wait beside it.
       warmUp.onCrowd(waiting.accounts(), nowNanos);
     }
     updateShare(nowNanos);
+  }
+
+  /** One tenant's line, however long, is no reason to refuse the others. */
+  private int besideLongest() {
+    return waiting.size() - longest;
   }
 
   private Duration patience(long nowNanos) {
@@ -243,7 +248,7 @@ public final class QueryScheduler {
     }
     longest = waiting.longest();
     fairLength =
-        doubleCrowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)
+        doubleCrowd.outlasts(patience(nowNanos), besideLongest(), nowNanos)
             ? waiting.fairLength(crowdSize)
             : Integer.MAX_VALUE;
     updateShare(nowNanos);

@@ -193,6 +193,23 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void norDoesOneLineThatStaysFarOverTheBound() {
+    List<Account> bystanders = LongStream.range(3, 103).mapToObj(Account::new).toList();
+    greedy.hasStream = true;
+    offer(19, Duration.ofSeconds(5));
+
+    for (int round = 0; round < 2; round++) {
+      for (Account bystander : bystanders) {
+        bystander.unsent = 7 - 5 * round;
+        bystander.send();
+      }
+      offer(19, Duration.ofMillis(1));
+    }
+    offer(19, Duration.ofSeconds(1));
+    assertThat(bystanders).allMatch(it -> it.answered == 9);
+  }
+
+  @Test
   void aFloodIsRefusedThoughEachOfFourLoopsHasFewOfItsConnections() {
     scheduler = new QueryScheduler(this, /* loops= */ 4);
     greedy.connections = 400;
