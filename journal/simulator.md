@@ -184,3 +184,15 @@ The one design that it leaves is a fleet that can never grow, and growing from o
 
 **Wrong guesses.** We took 89972 for a stuck routing replica and 81004 for a stuck drain, as their messages said, and both were only slow.
 The first tests of the sleep passed without the fix. In two that used whole hosts we never found out why, and the third did not let the old comparison end.
+
+## 4,000 new seeds at 433900ef
+
+Eleven of seeds 910,000 to 911,499 and 920,000 to 922,499 failed. None lost a confirmed write or gave a wrong answer.
+
+| Seeds | What happened | Verdict |
+|---|---|---|
+| 910854, 920467, 921366, 922177, 922401 | A fleet's only host served nothing without the centre. We read the first one's trace, and only the others' layouts. | The [known bug](bugs/lone-host-waits-for-centre.md) |
+| 920104 | An override raced an election, and the centre was then lost | [An open bug](bugs/healing-waits-for-centre.md), with a test |
+| 920183, 922455 | An override of a shard with one member marked creates that had got 504 as lost | One disk cannot show that nothing is lost. The runbook now says so. |
+| 911050, 910730 | A site was destroyed, and a second override was decided before the first had closed. The status then asked for a repeat, which the simulated operator does not make while a node is absent. We read only the first one's trace. | Probably the documented wait. Nobody has checked that the repeat ends it. |
+| 910748 | After a node had been suspended with its clock, a branch from a past time got 400, since a clock had jumped. The judge does not expect that in such runs. | A refusal that changes nothing. Whether the doubt was needed is not known. |

@@ -1,7 +1,7 @@
 # A shard stayed stopped for a central outage that began during its healing
 
 - **Promise:** B1, B7
-- **State:** fixed
+- **State:** partly fixed
 - **Test:** `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` and `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost`, `OverrideCrashTest.onceItIsPublishedItNeedsNoCentre` and the two after it
 - **Cost:** A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member.
 
@@ -45,3 +45,7 @@ A restore compares the backup with such eras too, and so may ask for `--accept-o
 Two faults within one override can still make the shard wait for the centre: a node that was counted on stays down, the heir reboots before its election, or an absent member returns with commits that the heir lacks. In the last case going on would give up writes that are in reach.
 
 A first version of the test put the heir on an old disk whose mark had gone too, beside an empty one. The shard then lost the five writes by an ordinary recovery, with no override involved. That is the limit of two lost disks, so the test's old disk now keeps its mark.
+
+**One case is left,** which seed 920104 showed at 433900ef. A member was elected between the survey and the fence, so the named heir's log was no longer the best, and the heir rightly refused to begin the era.
+The sequencer then names another in its next attempt. If the centre fails first, nobody does, and the shard stays fenced. `OverrideTest.soDoesOneWhoseShardElectsALeaderJustAfterTheSurvey` is expected to fail, and passes with the election left out.
+A fix might let the best copy stand in once every member has answered, as it does for an heir that has lost its disk. That was not tried.

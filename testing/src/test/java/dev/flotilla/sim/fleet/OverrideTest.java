@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,6 +22,7 @@ import dev.flotilla.wire.control.ChangeDatabase;
 import dev.flotilla.wire.feed.Inquiry;
 import dev.flotilla.wire.placer.SiteSummary;
 import dev.flotilla.wire.raft.Envelope;
+import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.routing.Entries;
 import dev.flotilla.wire.routing.HeartbeatReply;
 import dev.flotilla.wire.shard.Detour;
@@ -31,6 +33,7 @@ import dev.flotilla.wire.usage.BreakdownQuery;
 import dev.flotilla.wire.usage.PeriodQuery;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -134,6 +137,40 @@ class OverrideTest {
     assertThat(world.awaitFailure(Demand.write(edge(HOME), deleted)).code())
         .isEqualTo(Code.NOT_FOUND);
     assertThat(world.awaitFailure(Demand.write(edge(HOME), lost))).hasMessageContaining("lost");
+  }
+
+  /** The heir's log is then no longer the best, and only a sequencer can name another. */
+  @Test
+  @ExpectedToFail("has no leader")
+  void soDoesOneWhoseShardElectsALeaderJustAfterTheSurvey() {
+    Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
+    Database database = create("site-7-a", account, "app");
+    List<String> members = List.of("site-7-a", "site-8-a", BEHIND);
+    members.forEach(from -> members.forEach(to -> cutUnlessSame(from, to)));
+    var _ = Demand.write(edge("site-7-a"), database); // The leader's log becomes the best.
+    world.runFor(ofSeconds(4));
+
+    fleet.store().setHung(true);
+    var _ = home().fleet().override(database.getRoute().getShard(), now());
+    world.runFor(ofMillis(600));
+    world.network().mend("site-8-a", BEHIND);
+    world.network().mend(BEHIND, "site-8-a");
+    world.runFor(ofSeconds(1));
+    fleet.store().setHung(false);
+    AtomicBoolean isFenced = new AtomicBoolean();
+    world.network().observe(it -> isFenced.compareAndSet(false, it.body() instanceof Fence));
+    world.runUntil(isFenced::get);
+    CENTRE.forEach(node -> world.machine(node).crash());
+    world.network().heal();
+    world.runFor(ofSeconds(20));
+
+    world.await(Demand.write(edge(HOME), database));
+  }
+
+  private void cutUnlessSame(String from, String to) {
+    if (!from.equals(to)) {
+      world.network().cut(from, to);
+    }
   }
 
   @Test
