@@ -316,6 +316,23 @@ The new build was e8c500d3 with time stamps in its writes. The machine's host to
 - **The ratio flatters Flotilla.** PostgreSQL used 7 to 8 cores, since the hottest tenant's one backend was full. By CPU for a query, Flotilla is 1.1 to 1.4 times as good. `pg-tuned` was not run.
 - **At 45,000 a second a query costs more than in 9219f978,** 155 µs against 132, while a read's p99 halved. We guess that nine client loops which are each half idle pay more for waking and for their own acks.
 
+## Through each interface
+
+The command is in [the manual](../docs/reference/performance.md#each-interface). There was time for only one run of 08bc4d6b and then one of 9219f978, on 12 Intel cores of a shared machine, with a real disk. The client had three threads.
+
+| Over TLS, with one leading host | 9219f978: a second; CPU µs; the client's % | 08bc4d6b | Ratio |
+|---|---|---|---|
+| HTTP | 64,028; 73; 198 | 104,541; 70; 286 | 1.6 |
+| WebSockets | 54,409; 119; 245 | 51,973; 129; 236 | 0.96 |
+| Batches | 43,816; 99; 191 | 76,614; 91; 287 | 1.7 |
+| Interactive transactions | 8,614; 308; 104 | 15,359; 282; 155 | 1.8 |
+| Four databases of 50 MB | 90,096; 69; 261 | 90,796; 76; 283 | 1.0 |
+
+- **WebSockets gained nothing,** even with one packet for each statement. That change was not timed by itself. We had guessed that their requests still ran on the protocol loop, but that loop is only 8.5% of the leader's CPU, and client loops are 86%.
+  A socket's own work is the cost, and it was on client loops in the release too. In a later profile, decoding three messages was 8% of those loops, and TLS 10%. `Holdings` was 6%: a statement takes its shared locks about 18 times. Sockets also never move to a less busy loop.
+- **The large databases show no gain, and this load cannot.** The client was nearly full, and the release already served a hot database's reads on its client loops. It needs more large databases, or more writes.
+- **Interactive transactions have a p99 of over a second in both,** probably behind the hottest database's lock. The servers were half idle.
+
 ## What is still weak
 
 - A measure of 4 s catches or misses a collection or a flush, so Flotilla's p99 varies sevenfold between runs. Use longer ones for a claim.
