@@ -111,6 +111,8 @@ An earlier round, at 10,000 a second with a rehearsal at tier 3, showed that nei
 With C1 alone, the fix's own gain was within the noise there, perhaps since a small log was left to apply. Ten times the thresholds of tier 4 helped, by hiding the rehearsal's counts, and that gave the clue.
 
 With the rest of that day's changes, side by side on 4 cores each at 3,000 queries a second, the last query failed within 15 s, against 30 before. C2 took 22 s of CPU in the first minute, against 81.
+They also leave the longest line out of their crowd. At first they did not, and other tenants then got 429 beside a hot database's backlog: see [floods](floods.md#in-the-region-again).
+**The runs of 22 s came before that change and before the last one to the refusals a turn, so the final code's figure is not measured.**
 The price is that less is optimised by then: a query cost 590 to 620 µs, against 510 to 520.
 
 **What is left.** A start costs a node about 2 s of C1 and 1 s of its main thread, and its code is C1's for the first minute. JDK 25 cannot save machine code. So a node that starts on one busy
@@ -286,9 +288,12 @@ These are single runs on a busy Intel machine, and each row adds to the one abov
 | A query in a line that is over its share is refused after 250 ms | 8,000 | 24 |
 | A young node that many accounts crowd bears 2,000 arrivals and not 8,000 | 8,000 | 22 |
 | That, with the usual cache | 8,000 | 22 |
-| That, without the even parts | 8,000 | Over 32 |
+| That, without the even parts, and with fewer refusals a turn, as they now are | 8,000 | Over 32 |
+| 0.5.0, later on the same cores | 8,000 | 38; 37 |
 
 The even parts have a patience of their own. A flood uses the first one up, and its bystanders would then be refused after any pause.
+They also leave the longest line out of their crowd. At first they did not, and other tenants then got 429 beside a hot database's backlog: see [floods](floods.md#in-the-region-again).
+**The runs of 22 s came before that change and before the last one to the refusals a turn, so the final code's figure is not measured.**
 The price is that more queries are refused in seconds 10 to 20: about 70% and not 30. Those that were served then had waited up to 10 s.
 
 | Compilers, tried again | Outcome |
@@ -296,3 +301,24 @@ The price is that more queries are refused in seconds 10 to 20: about 70% and no
 | The first alone | 26 s against 35, though only the second run had a profiler. In seconds 20 to 40 the second compiler has 7.5% of the core, the first 4.5%, and the first's code 35%. |
 | `Tier2ProfileDelayFactor=2000`, with no profiling while the second compiler has a queue | No gain |
 | Holding the second compiler back for a while | On paper. No option of the JVM can be changed for that at run time, an excluded method stays excluded, and a thread's priority cannot be raised again. |
+
+## The run that was to confirm it
+
+Four clusters of `bin/load usual` ran side by side, three times, and changed cores each time. A flood ran beside them. The AMD machine ran nothing else, but its cores waited 635 to 796 s for its host's in each run of 261 s.
+So the hosts were short of CPU, and **our time limit ended three of the clusters before their `crash` step and their check of the answers.** The issue's table is still not confirmed.
+
+| Each of three runs | 0.5.0 | Now | Now, with a cache that has profiles | Must |
+|---|---|---|---|---|
+| Seconds to fill 36,000 databases | 108; 121; 116 | 75; 90; 83 | 65; 82; 77 | 41 |
+| A return at 5,000 a second: the worst 5 s, p99 in ms | Over 1% failed, each time | Over 1% failed, twice; 538 | Over 1% failed, each time | 100 |
+| Queries that failed in it | 40,135; 3,809; 4,260 | 6,711; 5,365; 0 | 2,144; 2,823; 2,691 | |
+
+Most of those windows came before the host had its clients back, so two survivors could not carry that load there.
+On busy Intel cores, single returns had a worst 5 s of 338 ms, and 215 with profiles. Both were stalls of the shared disk, which held up writes at all three hosts. With 18,000 databases at 4,000 a second it was 46 ms.
+
+**A cache with profiles** is one line in `AotCache`. It filled 7 to 13% sooner here, and on the Intel cores once sooner and once later. Its first minute cost 7 to 11% less CPU in two pairs of runs there, but not here.
+It is not the default, since nobody has measured a warm region with it. That is the next thing to try.
+
+**A standing spare process** was the fourth cluster (f9c19a00, which is not on the main branch). Each host's spare rehearsed 6,000 queries, and then waited for its host's process to end. It held 441 to 462 MiB.
+After a crash of everything at 8,000 a second, 99% were answered from seconds 25, 24 and 25, with no wrong answer. At 1,000 a second over 300 databases it was second 3.
+The study's 1 s came from a longer rehearsal, at a load with more margin. This machine gave no figure without a spare, so the gain near the peak is not known. A ninth of the memory for that is not worth shipping.

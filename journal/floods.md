@@ -66,3 +66,29 @@ These ran on three hosts of one core, on a busy machine, once each. The hot data
 
 Quicker refusals cost the others as much as they gain the flood, and the flood should pay. So a loop sends more than 128 only in turns of over 13 ms, which a cold node has.
 The hot database is another one every 5 s, so when its clients fall behind, two hosts answer at once. That is why the last rows are above the peak.
+
+## In the region again
+
+These are two runs of `bin/load region --threads 12`, with 15,000 databases. The machine's cores waited about 1,050 s for its host's in each run of 205 s, which is a sixth of their time. No other tenant's query failed in a flood.
+
+| Offered | The others' p99, in ms | The hot one's answers a second | A refusal's p50/p99, in ms | The generator's own p99, in ms |
+|---|---|---|---|---|
+| 60,000 | 147; 102 | 41,785; 45,216 | 300/505; 23/112 | 30; 11 |
+| 80,000 | 123; 133 | 48,843; 49,904 | 367/960; 646/2,116 | 20; 94 |
+| 130,000 | 306; 344 | 69,410; 63,619 | Seconds | 2,748; 4,350 |
+| 200,000 | 360; 368 | 67,060; 57,526 | Seconds | 10,306; 8,700 |
+
+So the hot database's answers did not fall, and refusals now begin as soon as it is full. **At three times its peak they are still not quick,** but the generator was full there, so this machine cannot show whose fault that is.
+
+The same clusters then had a pause and a slow host at 32,500 a second, and **missed both musts.**
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Pause: the last shard was led again after | 0.88 s | 0.89 s |
+| The longest wait of the databases that it led | 3.9 s | 3.5 s |
+| Other databases' queries that got 429 | 8,188 | 0 |
+| Slow host: the others' p99 in the first 5 s | 8.7 s | 6.2 s |
+| Their queries that got 429 | 11 | 429 |
+
+Elections are a quarter of a pause's cost there, and the rest is the backlog on two survivors with no margin. The others' refusals may have come from the new even parts, whose crowd then counted the hot database's own line.
+It no longer does. That cause was reasoned and has a unit test, and these steps were not run again.
