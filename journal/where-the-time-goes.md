@@ -116,3 +116,53 @@ So this does not show that the change is harmless to a full host, which now does
 **A fleet gets dearer as it deletes.** After 4 million lifecycles, a routing replica's store had grown from 1.15 to 2 GB. At the brief's load it then used 0.54 cores, where it had used 0.35.
 
 **Choosing quiet machines would not help.** What a machine lost to other guests in the first 200 s said nothing of its later losses: the correlations were between -0.15 and 0.13 after the next span.
+
+## The second table
+
+This is commit f8d2426b with 12 million databases, in the same layout on other machines. It has the change above, loops that take a core each when busy, a cheaper catalog and others' work on writes and overload.
+The generator's threads had a core each too. So the gains cannot be shared out. All 569,781,908 answers were right, no confirmed write was missing, and usage was exact.
+
+| | Start | Fill | The brief's rates, for 600 s | The target, for 600 s | Every node killed, at the brief's rates |
+|---|---|---|---|---|---|
+| **It took** | **8.9 s** | **453 s,** for twice the databases | **85 cores** | **119 cores** | **43 s** |
+| **The limit,** counted as above | 3 s | 80 s | 15 cores | 30 cores | 4 s |
+| Half of the sites; 90%; the last | 7.4; 7.9; 8.3 s | 361; 413; 453 s | A read's p99: 81; 277; 2,736 | 127; 1,696; failed | 15; 17; 43 s |
+| Queries answered | | | 99.999% | 99.86% | |
+| A read: typical; slowest 1%; the limit | | | 5.9; 212; 2.1 | 6.9; 848; 2.1 | |
+| A write | | | 9.2; 342; 2.9 | 13; 2,212; 2.9 | |
+| A new database, less its round trips | | | 59; 750; 10 | 86; 848; 10 | |
+| An empty request | | | 1.3; 81 | 2.2; 77 | |
+| The generator's own lateness | | | 0.1; 43 | 0.1; 358 | |
+| **A site's 8 cores, up to the 90%:** | | | | | |
+| Its nodes computed | 1.1 | 2.6 | 2.1 | 3.0 | 3.2, over 25 s |
+| Of that, the host sent, received and encrypted | | | | 0.38 | |
+| The machines' network tunnel | 0.0 | 0.4 | 0.6 | 0.7 | 0.5 |
+| The generator | | 0.2 | 0.7 | 1.1 | 0.8 |
+| Taken by other guests | 0.3 | 0.8 | 1.2 | 0.7 | 0.7 |
+| Idle | 6.0 | 3.6 | 3.0 | 2.2 | 2.5 |
+| Its client loops ran; waited for a core | | 0.3; 0.5 | 1.1; 0.7 | 1.5; 0.8 | 0.9; 1.0 |
+| Its disk was busy | 1% | 22% | 23% | 20% | 9% |
+| **Machines waited for** | As before | Probably round trips, with 400 in flight at each site. The sequencer's loop was 69% busy. | As before | As before | The compilers |
+| **The last were last** | As before | 200 ms from the centre, and it lost 2.5 cores | They lost cores to other guests | They had the hottest database, and four cores or a starved machine | It lost 3.2 cores |
+
+A profiler ran on every node for 15 s of the target's ten minutes, in which 0.7% failed. The restart came while one site was lost.
+The backlog did not return: at the end of the target's ten minutes, the longest log had 2,673 entries.
+
+**Release 0.5.0 ran on these machines just before,** with three hosts a site and 6 million databases. At the brief's rates it answered 99.83% on 100 cores, and a read took 9.2 and 326 ms.
+At the target's rates it answered 93.3% for 55 s, with a read's median at 29. We started its load while two sites were still filling, so their accounts' usage could not be judged, and one of them ended 28,000 databases short.
+
+**The checker's verdict depends on how the cut-off region is listed.** It ran outside that region, and its calls to those five edges got no answer for 40 s. With the edges listed as running, it reports 58 hung or late calls.
+All calls that took over 31 s were to those edges, and began from half a second before the cut to 12 s after it. With the edges listed as stopped, it passes. Its judges of safety pass either way. Nobody ran a checker inside the region.
+
+**Some edges were slow to say that they were ready.** After the restart, half of the hosts were ready in 17 s, but three took 53, 73 and 116 s, and one was still not ready when the run ended. We suspect the rule that a starved host's `/ready` fails, and did not check.
+The generator asks `/health`, so it used them meanwhile. A real load balancer would have sent their users elsewhere.
+
+## What stands in the way
+
+| Obstacle | The measurement | What to try |
+|---|---|---|
+| Machines that lose cores to other guests set the p99. | At the brief's rates, sites that were losing over two cores had 20% of the reads and 78% of those over 30 ms. An empty request's p99 was 245 there, and 9 at the quietest. | Run on cores that nobody shares. The generators here starve with their sites, so these machines cannot show the aim of 10 ms. |
+| The hottest database's site is full at the target. | It had 78% of the failures. Its host ran on 3.3 cores, and the routing replica, the tunnel and other guests used most of the rest of its five. One site of four cores had 30% of all failures. | Let a site's users spill over to its neighbours' edges, or make a query cheaper. |
+| The generator is nearly full there too. | Its threads ran or waited for 84% of the time, and its lateness had a p99 of 1,630 ms at that site. | A cheaper client. Each thread also draws the whole fleet's arrivals. |
+| An ordinary site spends four to six times the limit. | Its client loops wake 7,600 times a second for 5,300 queries, and it sends 12,600 packets. | Fill few client loops first. Two sent a quarter fewer packets than four. |
+| Cold code after a restart | In its first 25 s, the compilers ran on 0.7 cores of each site and waited for 0.85 more. | |
