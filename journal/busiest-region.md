@@ -173,7 +173,71 @@ On 40 real sites, a core for each loop cut the median read by 8 to 26%, and `SCH
 
 The fleet's CPU for a query is a poor meter of such changes. What a loop saves, it spends on shorter turns and more packets: from 65,000 to 80,000 a second, the client loops' CPU rose by only 9%.
 
-@@FINAL@@
+## Where it stands
+
+This is commit 8adbf620, with all of the above and the changes to [a write's tail](write-tail.md). Each run was a new cluster under `bin/load region 32500:12 65000:43 65000:45`, and the table has the last step. No answer was wrong.
+It did not take turns with an older build, so the comparison with the runs further up is between days. A sampler read each thread's time five times a second.
+
+| p50/p99 in ms | Run 1 | Run 2 | Run 3 | Aim; goal | The least possible |
+|---|---|---|---|---|---|
+| The share of CPU time that the machine's host took | 23% | 1% | 0.3% | | |
+| Answered | **99.0%** | 100% | 100% | 99.99% | |
+| Ordinary read | 8.0/**54** | 5.0/13.2 | 4.7/11.6 | 25; 10 | 2, a round trip |
+| Hot read | 14/**failed** | 6.4/17.5 | 6.0/14.9 | 25; 10 | 2 |
+| Ordinary write | 17/**77** | 7.8/21.7 | 6.9/17.9 | 35; 15 | 2.5, with a sync |
+| Hot write | 27/**failed** | 11/28.9 | 9.2/23.9 | 35; 15 | 2.5 |
+| Create to first answer | 88/**285** | 44/88 | 39/73 | 120; 60 | Not counted |
+
+So every aim was met in the two runs that had the machine, and none in the run that lost a quarter of it. That one refused 29,076 of the hot database's queries. No goal was met.
+The step before, in the nodes' first minute or so, missed in all three runs: in runs 2 and 3 an ordinary read's p99 was 28 and 30 ms, and in runs 1 and 3 some creates were refused. The loops get their cores only after that minute.
+Run 3 went on at 80,000 a second for 15 s, and answered everything, with p99s of 20, 26, 27, 38 and 103 ms in the table's order. Twice the load was not tried.
+
+### Where the time goes
+
+The hot site is the host whose client loops ran most in each fifth of a second. These are of run 3, in % of a core, so a site has 500.
+
+| | The hot site: running; waiting for a core | Each other site |
+|---|---|---|
+| Four client loops | 289; 47 | 204; 35 |
+| The protocol loop | 82; 9 | 66; 7 |
+| SQL workers | 27; 20 | 24; 6 |
+| The sync thread | 9; 15 | 14; 9 |
+| Compactions, flushes, checkpoints and the compiler | 26; 68 | 26; 34 |
+| Its cores: computing | 307 | 218 |
+| In system calls, which are mostly sockets' | 63 | 60 |
+| Delivering packets | 57 | 37 |
+| Idle | 54 | 148 |
+
+A host synced 895 times a second for 0.45 ms, so its log's disk was busy for 40% of the time. The hot site uses about 4.4 cores, where [the roofline](#the-roofline) counts 3.6.
+
+Run 2 listed its slow queries. Each of the slowest 1% is put down to the first of these that held when it was due. The first row shows how much of the time each held.
+
+| % | A collection, or four times its length after it | A hot database's first 150 ms | The machine's host took 15% of a core | The store's threads ran | The hot site had under 0.4 cores idle | None of these |
+|---|---|---|---|---|---|---|
+| Of the time | 3 | 3 | 8 | 22 | 15 | 49 |
+| Ordinary reads | 33 | 1 | 26 | 9 | 16 | 16 |
+| Hot reads | 32 | 2 | 24 | 12 | 11 | 19 |
+| Ordinary writes | 19 | 2 | 28 | 16 | 13 | 21 |
+| Hot writes | 21 | 2 | 30 | 19 | 13 | 15 |
+
+Compactions no longer stand out. The collector now does: each host pauses for 6 to 18 ms about every 4.5 s.
+
+### What stands in the way
+
+- **Of 10 ms:** those pauses, which make a third of the slowest reads, and a hot site that is 89% busy. A collector that does not pause should be tried again, now that compactions no longer hide its gain.
+- **Of twice the load, and of a machine that is shared:** the hot site has half a core to spare, and its protocol loop is 82% busy. The client loops' profile is flat. Reads' SQL is 31% of it and system calls 20%, and no function has over 3.3%.
+- **At sites with little to do,** four client loops each send their own packets. On 40 real sites two loops cost 15% less than four. The balance could gather connections on few loops while those are idle. That is not built.
+
+### Hosts of one core
+
+These are still dearer than 9219f978, by 3 to 4%. Two clusters of each ran side by side under `bin/load usual --databases 6000 2000:5 5000:50 5000:35`, and swapped cores between runs. These are the last step's µs a query.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| 9219f978 | 452; 458 | 389; 391 | 413; 409 |
+| 8adbf620 | 464; 471 | 402; 400 | 431; 427 |
+
+The loop costs the same. Workers cost 8 µs more, the sync thread 3 and the compiler 4. By a profile, the SQL of both threads together is as before, but a new database's first write has moved to a worker. Other work, spread thinly, has filled what the loop saved.
 
 ## What was not kept, or not built
 
