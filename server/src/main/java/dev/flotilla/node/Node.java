@@ -45,7 +45,6 @@ import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.storage.LevelMark;
 import dev.flotilla.storage.PrivateFiles;
-import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.storage.rocks.RocksStore;
 import dev.flotilla.transfer.Transfers;
@@ -75,7 +74,6 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -146,29 +144,12 @@ public final class Node {
       throws IOException {
     Thread.setDefaultUncaughtExceptionHandler((_, thrown) -> Halt.because(thrown));
     try {
-      Long active = Long.getLong("flotilla.spareOf");
-      if (active != null) {
-        standBy(FleetFile.read(fleetPath), dataDir, ProcessHandle.of(active).orElseThrow());
-      }
       Node node = new Node(fleetPath, name, dataDir, sharedMemory, markDir, Halt::because);
       System.setProperty("org.sqlite.tmpdir", node.tempDir.toString());
       node.attend(node.serve(node::takeProcess));
       Runtime.getRuntime().addShutdownHook(new Thread(node::stop, "stop"));
     } catch (StoreFailure failure) {
       Halt.because(failure);
-    }
-  }
-
-  /** A trial: rehearses, and then waits for the end of the process that has the folder. */
-  private static void standBy(FleetFile fleet, Path dataDir, ProcessHandle active) {
-    Path folder = dataDir.resolveSibling(dataDir.getFileName() + "-spare");
-    FairPool memory = new FairPool(MemoryBudget.STATEMENTS.bytes());
-    new StartRehearsal(fleet, Sqlite.ownLibrary()::toString, folder, memory, REHEARSED_QUERIES)
-        .start(new CompletableFuture<>())
-        .join();
-    LOG.info("The spare is ready");
-    while (active.isAlive()) {
-      LockSupport.parkNanos(Duration.ofMillis(20).toNanos());
     }
   }
 
