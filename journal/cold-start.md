@@ -319,6 +319,6 @@ On busy Intel cores, single returns had a worst 5 s of 338 ms, and 215 with prof
 **A cache with profiles** is one line in `AotCache`. It filled 7 to 13% sooner here, and on the Intel cores once sooner and once later. Its first minute cost 7 to 11% less CPU in two pairs of runs there, but not here.
 It is not the default, since nobody has measured a warm region with it. That is the next thing to try.
 
-**A standing spare process** was the fourth cluster (f9c19a00, which is not on the main branch). Each host's spare rehearsed 6,000 queries, and then waited for its host's process to end. It held 441 to 462 MiB.
+**A standing spare process** was the fourth cluster (commit f4583675, since reverted). Each host's spare rehearsed 6,000 queries, and then waited for its host's process to end. It held 441 to 462 MiB.
 After a crash of everything at 8,000 a second, 99% were answered from seconds 25, 24 and 25, with no wrong answer. At 1,000 a second over 300 databases it was second 3.
 The study's 1 s came from a longer rehearsal, at a load with more margin. This machine gave no figure without a spare, so the gain near the peak is not known. A ninth of the memory for that is not worth shipping.
