@@ -3,7 +3,7 @@
 **Problem.** Every read of a database ran on one core of one node. At the customer's load the hottest database gets 17,000 queries a second, and a
 small host refused from 8,500. All five promises had to stay, with the clients unchanged and with no clock.
 
-**The design** is in [hot-reads.md](../docs/internals/hot-reads.md).
+**The design** is in [hot-reads.md](../docs/internals/reads.md#hot-databases).
 
 ## Choices
 

@@ -3,7 +3,7 @@
 **Problem.** The slowest 1% that users see is distance. A page of four reads took 30 ms beside its database, and 884 ms from 170 ms away.
 [Copies](hot-reads.md) do not help, since each read waits for a question to the leader. Reads had to stay linearizable, with the clients unchanged.
 
-**The design** is in [read-regions.md](../docs/internals/read-regions.md).
+**The design** is in [read-regions.md](../docs/internals/reads.md#read-regions).
 
 ## Choices
 

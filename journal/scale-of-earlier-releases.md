@@ -68,7 +68,7 @@ Then add:
 So 500,000 queries and 6,000 creates a second in 40 sites need about 220 cores at the limit, and 280 at 2,500 a host. Above 1,000 creates a second, give the routing
 replicas cores of their own.
 
-**More hosts help one database's reads, and not its writes.** A hot database's reads are [spread](../docs/internals/hot-reads.md) over the hosts of its leader's region.
+**More hosts help one database's reads, and not its writes.** A hot database's reads are [spread](../docs/internals/reads.md#hot-databases) over the hosts of its leader's region.
 Its writes and interactive transactions run on one node, which also has other databases to serve.
 
 A query costs less on a busy node than on a quiet one, because packets and fsyncs are shared. So CPU use rises little with the load: watch the waits, and the share of 429s.
