@@ -178,17 +178,26 @@ class ArchitectureTest {
         .check(PROGRAM);
   }
 
-  /** In {@code sqlite}, one package keeps native memory from all other code. */
+  /** Addresses are public only for the packages of {@code sqlite}. */
   @Test
-  void noOtherPackageHasOverThirtyClasses() {
+  void othersLeaveNativeMemoryAlone() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.flotilla.sqlite..")
+        .should()
+        .dependOnClassesThat(resideInAnyPackage(packages(List.of("sqlite.ffi"))))
+        .check(PROGRAM);
+  }
+
+  @Test
+  void noPackageHasOverThirtyClasses() {
     Map<String, Long> sizes =
         PROGRAM.that(JavaClass.Predicates.TOP_LEVEL_CLASSES).stream()
             .filter(type -> !type.getPackageName().startsWith("dev.flotilla.wire"))
             .filter(type -> !type.getSimpleName().equals("package-info"))
             .collect(groupingBy(JavaClass::getPackageName, counting()));
 
-    assertThat(Maps.filterValues(sizes, size -> size > 30).keySet())
-        .isSubsetOf("dev.flotilla.sqlite");
+    assertThat(Maps.filterValues(sizes, size -> size > 30)).isEmpty();
   }
 
   @Test

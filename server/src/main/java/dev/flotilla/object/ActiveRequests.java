@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.Request.Mode;
+import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.SessionView;

@@ -4,6 +4,7 @@ import dev.flotilla.change.TableChanges;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.object.port.ReadSource;
+import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.port.ShardPort;
 import dev.flotilla.object.session.Draft;
 import dev.flotilla.object.session.OpenDatabase;

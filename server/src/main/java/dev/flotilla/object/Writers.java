@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.RequestState.Parked;
 import dev.flotilla.object.RequestState.Ready;
+import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.session.Draft;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.version.Version;

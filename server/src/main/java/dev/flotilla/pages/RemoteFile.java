@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.primitives.Bytes;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.runtime.Caches;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import dev.flotilla.wire.pages.Revision;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;

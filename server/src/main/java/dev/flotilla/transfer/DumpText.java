@@ -7,7 +7,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.sql.text.QuoteTracker;
-import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.file.DiskFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.Iterator;

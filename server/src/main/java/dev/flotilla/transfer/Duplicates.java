@@ -2,8 +2,8 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.text.IndexText;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.StoredTable;
+import dev.flotilla.sqlite.text.Quote;
+import dev.flotilla.sqlite.text.StoredTable;
 import java.util.List;
 import java.util.stream.IntStream;
 

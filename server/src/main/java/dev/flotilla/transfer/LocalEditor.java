@@ -5,7 +5,7 @@ import dev.flotilla.sql.alter.SchemaEditor;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.ArrayList;
 import java.util.List;
 

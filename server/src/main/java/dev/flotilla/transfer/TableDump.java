@@ -4,9 +4,9 @@ import static com.google.common.base.Preconditions.checkState;
 import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Joiner;
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
-import dev.flotilla.sqlite.StoredTable;
+import dev.flotilla.sqlite.text.Quote;
+import dev.flotilla.sqlite.text.StoredTable;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

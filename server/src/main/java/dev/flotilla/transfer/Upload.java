@@ -11,7 +11,7 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Pieces;
 import dev.flotilla.runtime.Window;
-import dev.flotilla.sqlite.DiskFile;
+import dev.flotilla.sqlite.file.DiskFile;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.TakeSnapshot;
 import dev.flotilla.wire.copy.UploadPart;

@@ -2,9 +2,9 @@ package dev.flotilla.transfer;
 
 import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.DiskFile;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.file.DiskFile;
+import dev.flotilla.sqlite.text.Quote;
 import java.io.IOException;
 import java.util.List;
 

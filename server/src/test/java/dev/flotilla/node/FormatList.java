@@ -10,7 +10,7 @@ import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import dev.flotilla.transport.Method;
 import java.io.IOException;
 import java.lang.reflect.Field;

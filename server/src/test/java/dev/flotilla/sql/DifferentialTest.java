@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.resource.Scratch;
-import dev.flotilla.sqlite.MemoryFile;
+import dev.flotilla.sqlite.file.MemoryFile;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.file.Path;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.resource.Scratch;
-import dev.flotilla.sqlite.MemoryFile;
+import dev.flotilla.sqlite.file.MemoryFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

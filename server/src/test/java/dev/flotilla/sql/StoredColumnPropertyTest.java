@@ -3,7 +3,7 @@ package dev.flotilla.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.RemoteFile;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.Arrays;

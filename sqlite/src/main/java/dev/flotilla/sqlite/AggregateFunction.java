@@ -1,7 +1,9 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.lang.invoke.MethodHandles;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

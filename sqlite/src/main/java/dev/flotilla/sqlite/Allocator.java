@@ -1,20 +1,23 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
 
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
 
 /**
- * Stands in front of {@link Jemalloc}, so that the connection that asks for a block may refuse it.
+ * Stands in front of {@code Jemalloc}, so that the connection that asks for a block may refuse it.
  * SQLite's own heap limit is shared by all connections, and takes a global mutex.
  *
  * <p>A call into Java costs several times what the allocator does, so freeing makes none. A
  * connection learns of it from jemalloc's counts, in {@link CallingThread#settleMemory}.
  */
-record Allocator(NativeFunction ownAllocate, NativeFunction ownReallocate, NativeFunction size) {
+public record Allocator(
+    NativeFunction ownAllocate, NativeFunction ownReallocate, NativeFunction size) {
   /** The fields of a {@code sqlite3_mem_methods}. */
-  static final int FIELDS = 8;
+  public static final int FIELDS = 8;
 
   private static final int ALLOCATE = 0;
   private static final int REALLOCATE = 2 * WORD_BYTES;

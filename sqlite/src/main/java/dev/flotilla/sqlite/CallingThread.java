@@ -2,6 +2,9 @@ package dev.flotilla.sqlite;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.sqlite.ffi.Jemalloc;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -11,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * What a thread needs while it is inside SQLite. SQLite tells its allocator nothing of who is
  * asking, so callbacks find their connection here.
  */
-final class CallingThread {
+public final class CallingThread {
   private static final int SCRATCH_BYTES = 16 << 10;
 
   /**

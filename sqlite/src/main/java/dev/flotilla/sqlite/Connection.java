@@ -1,11 +1,19 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.action.RowCounts;
+import dev.flotilla.sqlite.action.RowsByTable;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.SqliteApi;
+import dev.flotilla.sqlite.file.OpenFiles;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
@@ -157,7 +165,7 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Opens a connection of the same library. Afterward, {@link #enter} this one again. */
-  Connection openAnother(Supervisor other) {
+  public Connection openAnother(Supervisor other) {
     return open(api, patternMatcher, other);
   }
 
@@ -258,7 +266,7 @@ public final class Connection implements AutoCloseable {
 
   /**
    * Does work in which SQLite may plan to search an index for the fixed start of a LIKE or a GLOB.
-   * Such a search skips blobs, so the caller must check the {@link TextRanges} of each statement
+   * Such a search skips blobs, so the caller must check the {@code TextRanges} of each statement
    * that is compiled here, whenever it is to run.
    */
   public <T extends @Nullable Object> T withIndexedPatterns(Supplier<T> work) {
@@ -695,7 +703,7 @@ public final class Connection implements AutoCloseable {
   }
 
   /** Must come before any call in which SQLite may allocate, free or touch a file. */
-  CallingThread enter() {
+  public CallingThread enter() {
     CallingThread thread = CallingThread.current();
     if (!equals(thread.connection)) {
       thread.settleMemory();
@@ -790,7 +798,7 @@ public final class Connection implements AutoCloseable {
     return handle;
   }
 
-  Supervisor supervisor() {
+  public Supervisor supervisor() {
     return supervisor;
   }
 

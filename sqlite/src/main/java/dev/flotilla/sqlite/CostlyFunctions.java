@@ -1,9 +1,14 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.SqliteApi;
+import dev.flotilla.sqlite.text.Quote;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.util.Arrays;

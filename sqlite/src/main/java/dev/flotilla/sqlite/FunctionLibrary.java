@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableListMultimap;
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sqlite.ffi.Memory;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;

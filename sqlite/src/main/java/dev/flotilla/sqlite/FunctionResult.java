@@ -3,6 +3,10 @@ package dev.flotilla.sqlite;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.ffi.SqliteApi;
 import java.lang.foreign.Arena;
 
 /** Where one call of a {@link SqlFunction} puts its value. */

@@ -1,5 +1,7 @@
 package dev.flotilla.sqlite;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -15,7 +17,7 @@ public final class FunctionWork {
   private long uncheckedBytes;
   private long rowsVisited;
   private boolean tableFunctionFailed;
-  private @Nullable Consumer<Footprint> planCheck;
+  private @Nullable Consumer<Statement> planCheck;
 
   FunctionWork(Supervisor supervisor) {
     this.supervisor = supervisor;
@@ -60,7 +62,7 @@ public final class FunctionWork {
   }
 
   /** Sets what judges the running statement's plan, if anything does. */
-  public void setPlanCheck(@Nullable Consumer<Footprint> check) {
+  public void setPlanCheck(@Nullable Consumer<Statement> check) {
     planCheck = check;
   }
 
@@ -70,7 +72,7 @@ public final class FunctionWork {
    */
   public void checkPlan(Statement query) {
     if (planCheck != null) {
-      planCheck.accept(Footprint.of(query));
+      planCheck.accept(query);
     }
   }
 

@@ -1,7 +1,9 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
 
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.ffi.Memory;
 import java.lang.invoke.MethodHandles;
 
 /** The callbacks that are set on each connection. */

@@ -1,11 +1,13 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
-import static dev.flotilla.sqlite.ResultCode.ERROR;
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.ERROR;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
 import java.lang.invoke.MethodHandles;
 import org.jspecify.annotations.Nullable;
 

@@ -1,7 +1,12 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.ffi.SqliteApi;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 

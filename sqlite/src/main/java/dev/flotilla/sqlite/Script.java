@@ -1,6 +1,9 @@
 package dev.flotilla.sqlite;
 
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.nio.charset.StandardCharsets;

@@ -1,5 +1,8 @@
 package dev.flotilla.sqlite;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 

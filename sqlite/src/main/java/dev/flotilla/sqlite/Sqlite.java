@@ -1,8 +1,13 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.NativeFunction.find;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.NativeFunction.find;
 
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.ffi.Jemalloc;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.ffi.SqliteApi;
 import java.lang.foreign.Arena;
 import java.lang.foreign.SymbolLookup;
 import java.net.URI;

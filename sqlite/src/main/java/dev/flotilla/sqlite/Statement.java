@@ -1,9 +1,14 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Multiset;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.ffi.SqliteApi;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -72,12 +77,12 @@ public final class Statement implements AutoCloseable {
     return (int) api.stmtIsexplain.callLeaf(handle, 0) != 0;
   }
 
-  Connection connection() {
+  public Connection connection() {
     return connection;
   }
 
   /** Shows the statement's program as the rows of {@code EXPLAIN}, and runs none of it. */
-  void forEachInstruction(Consumer<Instruction> action) {
+  public void forEachInstruction(Consumer<Instruction> action) {
     Instruction current = new Instruction(this);
     // Resetting a write zeroes changes(), even if it was only explained.
     connection.keepingLastChange(() -> {

@@ -1,6 +1,10 @@
 package dev.flotilla.sqlite;
 
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.IOException;
 
 /**

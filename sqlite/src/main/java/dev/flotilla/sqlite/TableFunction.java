@@ -1,11 +1,15 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
-import static dev.flotilla.sqlite.ResultCode.ERROR;
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.ERROR;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.joining;
 
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.NativeFunction;
+import dev.flotilla.sqlite.ffi.TablePlanner;
 import java.lang.foreign.Arena;
 import java.lang.invoke.MethodHandles;
 import java.util.List;

@@ -2,6 +2,8 @@ package dev.flotilla.sqlite;
 
 import com.google.common.collect.ImmutableMultiset;
 import com.google.common.primitives.Ints;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

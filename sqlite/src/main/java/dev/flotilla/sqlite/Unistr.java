@@ -3,6 +3,8 @@ package dev.flotilla.sqlite;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.ffi.SqliteApi;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;

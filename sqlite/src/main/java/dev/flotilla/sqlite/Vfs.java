@@ -1,15 +1,17 @@
 package dev.flotilla.sqlite;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
-import static dev.flotilla.sqlite.ResultCode.BUSY;
-import static dev.flotilla.sqlite.ResultCode.CANTOPEN;
-import static dev.flotilla.sqlite.ResultCode.IOERR;
-import static dev.flotilla.sqlite.ResultCode.IOERR_SHORT_READ;
-import static dev.flotilla.sqlite.ResultCode.NOTFOUND;
-import static dev.flotilla.sqlite.ResultCode.OK;
+import static dev.flotilla.sqlite.error.ResultCode.BUSY;
+import static dev.flotilla.sqlite.error.ResultCode.CANTOPEN;
+import static dev.flotilla.sqlite.error.ResultCode.IOERR;
+import static dev.flotilla.sqlite.error.ResultCode.IOERR_SHORT_READ;
+import static dev.flotilla.sqlite.error.ResultCode.NOTFOUND;
+import static dev.flotilla.sqlite.error.ResultCode.OK;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
 
-import dev.flotilla.sqlite.VfsFile.Access;
+import dev.flotilla.sqlite.ffi.Memory;
+import dev.flotilla.sqlite.file.VfsFile;
+import dev.flotilla.sqlite.file.VfsFile.Access;
 import java.io.IOException;
 import java.lang.invoke.MethodHandles;
 

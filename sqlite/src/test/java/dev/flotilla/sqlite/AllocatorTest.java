@@ -3,6 +3,9 @@ package dev.flotilla.sqlite;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.file.MemoryFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

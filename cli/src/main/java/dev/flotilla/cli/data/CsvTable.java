@@ -6,7 +6,7 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Longs;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.MathContext;

@@ -5,11 +5,11 @@ import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.sandbox.AddedFunctions;
-import dev.flotilla.sqlite.Action;
 import dev.flotilla.sqlite.FunctionLibrary;
-import dev.flotilla.sqlite.MemoryFile;
 import dev.flotilla.sqlite.Supervisor;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.file.MemoryFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.util.function.BooleanSupplier;
 
 /** The time and memory of one task that runs our own SQL on snapshots. For one thread. */

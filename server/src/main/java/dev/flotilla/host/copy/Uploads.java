@@ -17,7 +17,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.sql.resource.OlderSqliteException;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;

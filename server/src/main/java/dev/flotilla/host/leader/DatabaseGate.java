@@ -7,7 +7,7 @@ import com.google.common.collect.Iterables;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.ObjectHandOver;
-import dev.flotilla.object.RequestShares;
+import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;

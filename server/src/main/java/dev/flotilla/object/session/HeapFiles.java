@@ -4,7 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sql.resource.SqlFailure;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;

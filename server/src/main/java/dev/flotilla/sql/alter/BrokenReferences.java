@@ -4,7 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.text.TextTally;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package dev.flotilla.sql.alter;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
-import static dev.flotilla.sqlite.Quote.name;
-import static dev.flotilla.sqlite.Quote.text;
+import static dev.flotilla.sqlite.text.Quote.name;
+import static dev.flotilla.sqlite.text.Quote.text;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
@@ -14,8 +14,8 @@ import dev.flotilla.sql.schema.TableColumns;
 import dev.flotilla.sql.text.Affinity;
 import dev.flotilla.sql.text.TableText;
 import dev.flotilla.sql.text.TextTally;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.StoredTable;
+import dev.flotilla.sqlite.text.Quote;
+import dev.flotilla.sqlite.text.StoredTable;
 import java.util.ArrayList;
 import java.util.List;
 

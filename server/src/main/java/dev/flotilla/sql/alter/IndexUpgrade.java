@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sql.schema.UpkeepSql;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -15,7 +15,7 @@ import dev.flotilla.sql.sandbox.WrittenTables;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
 import dev.flotilla.sql.text.TextTally;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;

@@ -17,10 +17,10 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.VectorIndex;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.Script;
-import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -12,13 +12,13 @@ import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.sandbox.TransactionTally.Change;
 import dev.flotilla.sql.sandbox.TransactionTally.Effect;
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.Footprint;
-import dev.flotilla.sqlite.RowCounts;
 import dev.flotilla.sqlite.RowUpdate;
-import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.Statement.Step;
 import dev.flotilla.sqlite.UncheckedRun;
+import dev.flotilla.sqlite.action.RowCounts;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.program.Footprint;
 import dev.flotilla.wire.hrana.StmtResult;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,7 @@ final class Execution {
     planCheck = null;
     commitCheck = null;
     rightsCheck = innerCheck;
-    connection.functionWork().setPlanCheck(innerCheck);
+    checkFunctionQueriesWith(innerCheck);
     wantRows = rowsWanted;
     changesBefore = connection.totalChanges();
     seen.clear();
@@ -93,9 +93,13 @@ final class Execution {
    */
   void checkPlanWith(Consumer<Footprint> check) {
     planCheck = check;
+    checkFunctionQueriesWith(rightsCheck == null ? check : rightsCheck.andThen(check));
+  }
+
+  private void checkFunctionQueriesWith(@Nullable Consumer<Footprint> check) {
     connection
         .functionWork()
-        .setPlanCheck(rightsCheck == null ? check : rightsCheck.andThen(check));
+        .setPlanCheck(check == null ? null : query -> check.accept(Footprint.of(query)));
   }
 
   void checkCommitWith(Runnable check) {

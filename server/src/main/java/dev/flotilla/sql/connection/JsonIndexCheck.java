@@ -6,7 +6,7 @@ import com.google.common.base.Ascii;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.TableColumns;
 import dev.flotilla.sql.text.SqlTokens;
-import dev.flotilla.sqlite.WrittenJson;
+import dev.flotilla.sqlite.program.WrittenJson;
 import java.util.BitSet;
 import java.util.List;
 

@@ -2,7 +2,7 @@ package dev.flotilla.sql.connection;
 
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Statement;
-import dev.flotilla.sqlite.TextRanges;
+import dev.flotilla.sqlite.program.TextRanges;
 
 /**
  * Keeps a statement's plan from missing blobs. SQLite turns {@code LIKE 'ab%'} into a search of an

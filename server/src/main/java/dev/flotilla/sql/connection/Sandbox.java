@@ -19,15 +19,15 @@ import dev.flotilla.sql.sandbox.AddedFunctions;
 import dev.flotilla.sql.sandbox.Guard;
 import dev.flotilla.sql.sandbox.TransactionTally;
 import dev.flotilla.sql.schema.Schema;
-import dev.flotilla.sqlite.Action;
-import dev.flotilla.sqlite.DiskFile;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.FunctionLibrary;
 import dev.flotilla.sqlite.RowUpdate;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Supervisor;
 import dev.flotilla.sqlite.UncheckedRun;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.file.DiskFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 

@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 

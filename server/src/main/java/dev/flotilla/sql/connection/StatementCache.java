@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.sql.schema.BlobSearch;
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.TextRanges.Range;
+import dev.flotilla.sqlite.program.TextRanges.Range;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;

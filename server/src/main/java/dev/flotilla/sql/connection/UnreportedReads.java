@@ -6,9 +6,9 @@ import dev.flotilla.sql.sandbox.Guard;
 import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.SqlTokens;
-import dev.flotilla.sqlite.Action;
-import dev.flotilla.sqlite.Footprint;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.program.Footprint;
 import java.util.regex.Pattern;
 
 /**

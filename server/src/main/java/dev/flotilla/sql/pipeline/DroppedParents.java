@@ -10,7 +10,7 @@ import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.text.ForeignKeysPragma;
-import dev.flotilla.sqlite.Footprint;
+import dev.flotilla.sqlite.program.Footprint;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

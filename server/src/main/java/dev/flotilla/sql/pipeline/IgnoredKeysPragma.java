@@ -6,7 +6,7 @@ import dev.flotilla.sql.connection.Prepared;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.text.ForeignKeysPragma;
-import dev.flotilla.sqlite.Footprint;
+import dev.flotilla.sqlite.program.Footprint;
 
 /**
  * SQLite ignores a {@code PRAGMA foreign_keys = OFF} in a transaction, which a client's {@code

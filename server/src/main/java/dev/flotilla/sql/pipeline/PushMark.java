@@ -2,7 +2,7 @@ package dev.flotilla.sql.pipeline;
 
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.sql.alter.OwnStatements;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import dev.flotilla.wire.hrana.Value;
 import java.util.List;
 import java.util.Optional;

@@ -4,7 +4,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.resource.SqlFailure;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

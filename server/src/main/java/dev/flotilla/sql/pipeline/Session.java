@@ -5,7 +5,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;

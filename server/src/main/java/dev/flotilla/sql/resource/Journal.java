@@ -3,8 +3,8 @@ package dev.flotilla.sql.resource;
 import static java.util.Objects.requireNonNullElseGet;
 
 import dev.flotilla.runtime.Undoing;
-import dev.flotilla.sqlite.MemoryFile;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.MemoryFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;

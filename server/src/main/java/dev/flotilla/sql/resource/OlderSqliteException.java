@@ -2,7 +2,7 @@ package dev.flotilla.sql.resource;
 
 import dev.flotilla.pages.Header;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sqlite.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterMark;
 
 /**
  * A newer SQLite has written the database. This one might misread its schema, or write what breaks

@@ -5,8 +5,8 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_FULL;
 
 import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.sqlite.DiskFile;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.DiskFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Store;
 import java.io.IOException;

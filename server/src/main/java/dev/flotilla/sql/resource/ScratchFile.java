@@ -1,7 +1,7 @@
 package dev.flotilla.sql.resource;
 
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.sqlite.VfsFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;

@@ -2,9 +2,9 @@ package dev.flotilla.sql.sandbox;
 
 import com.google.common.collect.ImmutableList;
 import dev.flotilla.sqlite.FunctionLibrary;
-import dev.flotilla.sqlite.ListingPragmas;
 import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.function.TursoFunctions;
+import dev.flotilla.sqlite.metadata.ListingPragmas;
 import dev.flotilla.sqlite.vector.VectorFunctions;
 
 /** The functions that a tenant's SQL has besides SQLite's own, in queries and in imports alike. */

@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
 import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.sql.text.TextTally;
-import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.action.Action;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

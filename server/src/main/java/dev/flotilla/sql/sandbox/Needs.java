@@ -5,7 +5,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_AUTH;
 import com.google.common.collect.Sets;
 import dev.flotilla.protocol.TableAction;
 import dev.flotilla.sql.resource.SqlFailure;
-import dev.flotilla.sqlite.Footprint;
+import dev.flotilla.sqlite.program.Footprint;
 import dev.flotilla.wire.shard.TableRules;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;

@@ -10,7 +10,7 @@ import static dev.flotilla.protocol.TableAction.SCHEMA_UPDATE;
 import static dev.flotilla.sql.sandbox.Needs.refuse;
 
 import dev.flotilla.sql.text.SqlTokens;
-import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.action.Action;
 import java.util.List;
 import java.util.Optional;
 

@@ -2,7 +2,7 @@ package dev.flotilla.sql.sandbox;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.schema.Schema;
-import dev.flotilla.sqlite.Action;
+import dev.flotilla.sqlite.action.Action;
 import dev.flotilla.sqlite.vector.VectorFunctions;
 import java.util.HashSet;
 import java.util.Set;

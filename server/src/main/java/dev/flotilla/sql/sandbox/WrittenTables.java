@@ -1,9 +1,9 @@
 package dev.flotilla.sql.sandbox;
 
 import dev.flotilla.change.TableChanges;
-import dev.flotilla.sqlite.Action;
-import dev.flotilla.sqlite.RowCounts;
-import dev.flotilla.sqlite.RowsByTable;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.action.RowCounts;
+import dev.flotilla.sqlite.action.RowsByTable;
 import dev.flotilla.wire.change.TableChange;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -9,7 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import dev.flotilla.sql.text.RegularCalls;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;

@@ -7,11 +7,11 @@ import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.ResultCode;
 import dev.flotilla.sqlite.SqlFunction;
-import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.error.ResultCode;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.List;
 import java.util.Optional;
 

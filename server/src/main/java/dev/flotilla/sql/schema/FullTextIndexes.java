@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.joining;
 import com.google.common.base.Ascii;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TextTally;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;

@@ -5,8 +5,8 @@ import com.google.common.collect.ImmutableList;
 import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.DeclaredColumn;
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.List;
 import java.util.stream.IntStream;
 

@@ -14,7 +14,7 @@ import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TableText;
 import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sql.text.TextWork;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;

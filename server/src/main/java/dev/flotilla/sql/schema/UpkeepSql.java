@@ -3,8 +3,8 @@ package dev.flotilla.sql.schema;
 import static java.util.stream.Collectors.joining;
 
 import dev.flotilla.sqlite.Connection;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.StoredTable;
+import dev.flotilla.sqlite.text.Quote;
+import dev.flotilla.sqlite.text.StoredTable;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package dev.flotilla.sql.schema;
 
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 
 /**
  * Where only its owner can mend an index, triggers refuse the writes that would do harm, and say

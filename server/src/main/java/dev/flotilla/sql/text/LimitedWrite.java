@@ -1,7 +1,7 @@
 package dev.flotilla.sql.text;
 
-import dev.flotilla.sqlite.Quote;
 import dev.flotilla.sqlite.SqlFunction;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.Optional;
 
 /**

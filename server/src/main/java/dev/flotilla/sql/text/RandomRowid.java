@@ -1,7 +1,7 @@
 package dev.flotilla.sql.text;
 
 import dev.flotilla.sqlite.SqlFunction;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.Optional;
 
 /**

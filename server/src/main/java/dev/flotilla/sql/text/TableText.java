@@ -1,7 +1,7 @@
 package dev.flotilla.sql.text;
 
 import com.google.common.base.Ascii;
-import dev.flotilla.sqlite.Quote;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -5,8 +5,8 @@ import static dev.flotilla.sqlite.SqlFunction.error;
 import static dev.flotilla.sqlite.vector.VectorFunctions.INDEX_MARKER;
 
 import com.google.common.base.Ascii;
-import dev.flotilla.sqlite.Quote;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
+import dev.flotilla.sqlite.text.Quote;
 import dev.flotilla.sqlite.vector.Shape;
 import java.util.ArrayList;
 import java.util.List;

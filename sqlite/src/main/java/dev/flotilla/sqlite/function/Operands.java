@@ -6,8 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.primitives.Ints;
 import dev.flotilla.sqlite.FunctionArguments;
 import dev.flotilla.sqlite.SqlFunction;
-import dev.flotilla.sqlite.SqliteException;
 import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.error.SqliteException;
 
 /** The arguments of one call. Reading one counts as work, so a long run of calls can be stopped. */
 record Operands(String function, FunctionArguments arguments) {

@@ -3,7 +3,7 @@ package dev.flotilla.sqlite.vector;
 import static dev.flotilla.sqlite.SqlFunction.error;
 
 import com.google.common.base.Ascii;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

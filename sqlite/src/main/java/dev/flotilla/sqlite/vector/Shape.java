@@ -5,7 +5,7 @@ import static dev.flotilla.sqlite.SqlFunction.error;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.primitives.Ints;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Matcher;

@@ -7,7 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_FLOAT_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import com.google.common.base.Ascii;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 

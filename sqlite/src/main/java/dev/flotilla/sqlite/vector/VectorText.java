@@ -7,7 +7,7 @@ import static java.util.stream.Collectors.joining;
 
 import ch.randelshofer.fastdoubleparser.JavaDoubleParser;
 import com.google.common.primitives.ImmutableDoubleArray;
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.lang.foreign.MemorySegment;
 import java.math.BigDecimal;
 import java.math.MathContext;

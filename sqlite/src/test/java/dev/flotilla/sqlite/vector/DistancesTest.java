@@ -3,7 +3,7 @@ package dev.flotilla.sqlite.vector;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.sqlite.SqliteException;
+import dev.flotilla.sqlite.error.SqliteException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;

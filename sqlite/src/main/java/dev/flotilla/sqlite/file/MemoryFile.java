@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.file;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 

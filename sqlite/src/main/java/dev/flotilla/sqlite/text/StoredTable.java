@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.text;
 
 import java.util.List;
 import java.util.function.Function;

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.error;
 
 import java.util.List;
 
@@ -10,16 +10,16 @@ public final class ResultCode {
   public static final int TOOBIG = 18;
   public static final int CONSTRAINT = 19;
 
-  static final int OK = 0;
-  static final int BUSY = 5;
-  static final int NOMEM = 7;
-  static final int IOERR = 10;
-  static final int NOTFOUND = 12;
-  static final int CANTOPEN = 14;
-  static final int AUTH = 23;
-  static final int ROW = 100;
-  static final int DONE = 101;
-  static final int IOERR_SHORT_READ = IOERR | 2 << 8;
+  public static final int OK = 0;
+  public static final int BUSY = 5;
+  public static final int NOMEM = 7;
+  public static final int IOERR = 10;
+  public static final int NOTFOUND = 12;
+  public static final int CANTOPEN = 14;
+  public static final int AUTH = 23;
+  public static final int ROW = 100;
+  public static final int DONE = 101;
+  public static final int IOERR_SHORT_READ = IOERR | 2 << 8;
 
   private static final List<String> NAMES =
       List.of(

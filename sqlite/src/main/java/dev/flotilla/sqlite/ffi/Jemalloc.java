@@ -1,8 +1,8 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.ffi;
 
-import static dev.flotilla.sqlite.Memory.NULL;
-import static dev.flotilla.sqlite.Memory.WORD_BYTES;
-import static dev.flotilla.sqlite.NativeFunction.find;
+import static dev.flotilla.sqlite.ffi.Memory.NULL;
+import static dev.flotilla.sqlite.ffi.Memory.WORD_BYTES;
+import static dev.flotilla.sqlite.ffi.NativeFunction.find;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.io.IOException;
@@ -23,7 +23,7 @@ import java.util.Objects;
  * <p>It serves SQLite alone; journal/allocator.md says why it is not preloaded. A block's size
  * depends only on what was asked for, so a simulation can be replayed.
  */
-final class Jemalloc {
+public final class Jemalloc {
   /** Each holds whole huge pages, so there are fewer than jemalloc's four for each core. */
   private static final int MAX_ARENAS = 8;
 
@@ -42,7 +42,7 @@ final class Jemalloc {
   private Jemalloc() {}
 
   /** Changes a library's {@code sqlite3_mem_methods} so that they are jemalloc's. */
-  static void serve(long methods) {
+  public static void serve(long methods) {
     for (int field = 0; field < METHODS.size(); field++) {
       Memory.putLong(
           methods + (long) field * WORD_BYTES, LIBRARY.findOrThrow(METHODS.get(field)).address());
@@ -53,7 +53,7 @@ final class Jemalloc {
    * The address of this thread's count of the bytes that it has {@code allocated} or {@code
    * deallocated}. Connections are charged by these, so nothing but SQLite may use the library.
    */
-  static long counter(String verb) {
+  public static long counter(String verb) {
     try (Arena arena = Arena.ofConfined()) {
       long result = arena.allocate(JAVA_LONG).address();
       long size = arena.allocateFrom(JAVA_LONG, WORD_BYTES).address();

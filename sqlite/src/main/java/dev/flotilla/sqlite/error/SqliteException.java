@@ -1,9 +1,9 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.error;
 
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** An error from SQLite. Its cause, if any, is what a {@link Supervisor} or a file threw. */
+/** An error from SQLite. Its cause, if any, is what a {@code Supervisor} or a file threw. */
 public final class SqliteException extends RuntimeException {
   /** Versions of SQLite differ in the words. */
   private static final Set<String> TRIGGERS_TOO_DEEP =
@@ -13,11 +13,12 @@ public final class SqliteException extends RuntimeException {
   private final String reason;
   private final boolean inTableFunction;
 
-  SqliteException(int code, String reason, @Nullable Throwable cause) {
+  public SqliteException(int code, String reason, @Nullable Throwable cause) {
     this(code, reason, cause, /* inTableFunction= */ false);
   }
 
-  SqliteException(int code, String reason, @Nullable Throwable cause, boolean inTableFunction) {
+  public SqliteException(
+      int code, String reason, @Nullable Throwable cause, boolean inTableFunction) {
     super(reason, cause, false, false);
     this.code = code & 0xff;
     this.reason = reason;

@@ -1,6 +1,8 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.program;
 
 import com.google.common.base.Ascii;
+import dev.flotilla.sqlite.Instruction;
+import dev.flotilla.sqlite.Statement;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;

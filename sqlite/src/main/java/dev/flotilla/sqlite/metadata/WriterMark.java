@@ -1,4 +1,7 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.metadata;
+
+import dev.flotilla.sqlite.Edition;
+import dev.flotilla.sqlite.Sqlite;
 
 /**
  * The field of a database's header in which SQLite leaves its version. We add 700 to it, to say

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.file;
 
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,5 +1,6 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.action;
 
+import dev.flotilla.sqlite.ffi.Memory;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -15,7 +16,7 @@ public final class RowsByTable {
 
   private @Nullable RowCounts last;
 
-  RowsByTable() {}
+  public RowsByTable() {}
 
   /** Call it before each statement. */
   public void restart(boolean on) {
@@ -38,7 +39,7 @@ public final class RowsByTable {
     return tables == null ? Set.of() : Collections.unmodifiableSet(tables.keySet());
   }
 
-  void add(Action action, long nameAddress) {
+  public void add(Action action, long nameAddress) {
     if (tables == null) {
       return;
     }

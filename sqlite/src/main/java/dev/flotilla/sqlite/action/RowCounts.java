@@ -1,8 +1,8 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.action;
 
 /**
- * The rows of ordinary tables that changed while they were {@linkplain Connection#countRows
- * counted}, whether or not that was undone. Those behind a virtual table are among them.
+ * The rows of ordinary tables that changed while they were counted, whether or not that was undone.
+ * Those behind a virtual table are among them.
  */
 public final class RowCounts {
   private long inserted;
@@ -10,9 +10,9 @@ public final class RowCounts {
   private long deleted;
   private long temporary;
 
-  RowCounts() {}
+  public RowCounts() {}
 
-  void add(Action action, boolean inMain) {
+  public void add(Action action, boolean inMain) {
     if (!inMain) {
       temporary++;
     } else if (action == Action.INSERT) {

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.program;
 
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.SetMultimap;

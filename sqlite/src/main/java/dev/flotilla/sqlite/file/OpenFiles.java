@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.file;
 
 import static java.util.Objects.requireNonNull;
 
@@ -7,14 +7,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's open files, by a small number that C can hold. */
-final class OpenFiles {
+public final class OpenFiles {
   private final List<@Nullable VfsFile> slots = new ArrayList<>(1);
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return slots.isEmpty();
   }
 
-  int add(VfsFile file) {
+  public int add(VfsFile file) {
     int slot = slots.indexOf(null);
     if (slot < 0) {
       slots.add(file);
@@ -24,11 +24,11 @@ final class OpenFiles {
     return slot;
   }
 
-  VfsFile get(int slot) {
+  public VfsFile get(int slot) {
     return requireNonNull(slots.get(slot));
   }
 
-  VfsFile remove(int slot) {
+  public VfsFile remove(int slot) {
     return requireNonNull(slots.set(slot, null));
   }
 }

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.ffi;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -17,7 +17,7 @@ import java.util.Collections;
  * method handles, which the JIT inlines, serve every function of any library. The caller narrows
  * the result of a function that returns {@code int}.
  */
-record NativeFunction(MemorySegment address) {
+public record NativeFunction(MemorySegment address) {
   private static final Linker LINKER = Linker.nativeLinker();
   private static final MethodHandle WORDS = LINKER.downcallHandle(words(6));
   private static final MethodHandle NINE_WORDS = LINKER.downcallHandle(words(9));
@@ -30,11 +30,11 @@ record NativeFunction(MemorySegment address) {
   private static final MethodHandle GIVES_DOUBLE =
       LINKER.downcallHandle(words(2).changeReturnLayout(JAVA_DOUBLE));
 
-  static NativeFunction find(SymbolLookup library, String name) {
+  public static NativeFunction find(SymbolLookup library, String name) {
     return new NativeFunction(library.findOrThrow(name));
   }
 
-  static NativeFunction libc(String name) {
+  public static NativeFunction libc(String name) {
     return find(LINKER.defaultLookup(), name);
   }
 
@@ -43,23 +43,23 @@ record NativeFunction(MemorySegment address) {
         JAVA_LONG, Collections.nCopies(count, JAVA_LONG).toArray(MemoryLayout[]::new));
   }
 
-  long call(long a) {
+  public long call(long a) {
     return call(a, 0, 0, 0, 0, 0);
   }
 
-  long call(long a, long b) {
+  public long call(long a, long b) {
     return call(a, b, 0, 0, 0, 0);
   }
 
-  long call(long a, long b, long c) {
+  public long call(long a, long b, long c) {
     return call(a, b, c, 0, 0, 0);
   }
 
-  long call(long a, long b, long c, long d) {
+  public long call(long a, long b, long c, long d) {
     return call(a, b, c, d, 0, 0);
   }
 
-  long call(long a, long b, long c, long d, long e, long f) {
+  public long call(long a, long b, long c, long d, long e, long f) {
     try {
       return (long) WORDS.invokeExact(address, a, b, c, d, e, f);
     } catch (Throwable thrown) {
@@ -67,11 +67,11 @@ record NativeFunction(MemorySegment address) {
     }
   }
 
-  long call(long a, long b, long c, long d, long e, long f, long g, long h) {
+  public long call(long a, long b, long c, long d, long e, long f, long g, long h) {
     return call(a, b, c, d, e, f, g, h, 0);
   }
 
-  long call(long a, long b, long c, long d, long e, long f, long g, long h, long i) {
+  public long call(long a, long b, long c, long d, long e, long f, long g, long h, long i) {
     try {
       return (long) NINE_WORDS.invokeExact(address, a, b, c, d, e, f, g, h, i);
     } catch (Throwable thrown) {
@@ -80,11 +80,11 @@ record NativeFunction(MemorySegment address) {
   }
 
   /** A cheaper call, for a brief function that never calls back into Java, even to allocate. */
-  long callLeaf(long a, long b) {
+  public long callLeaf(long a, long b) {
     return callLeaf(a, b, 0);
   }
 
-  long callLeaf(long a, long b, long c) {
+  public long callLeaf(long a, long b, long c) {
     try {
       return (long) LEAF.invokeExact(address, a, b, c);
     } catch (Throwable thrown) {
@@ -92,11 +92,11 @@ record NativeFunction(MemorySegment address) {
     }
   }
 
-  long callVariadic(long a, long b, long c, long d) {
+  public long callVariadic(long a, long b, long c, long d) {
     return callVariadic(a, b, c, d, 0);
   }
 
-  long callVariadic(long a, long b, long c, long d, long e) {
+  public long callVariadic(long a, long b, long c, long d, long e) {
     try {
       return (long) VARIADIC.invokeExact(address, a, b, c, d, e);
     } catch (Throwable thrown) {
@@ -104,7 +104,7 @@ record NativeFunction(MemorySegment address) {
     }
   }
 
-  long callWithDouble(long a, long b, double c) {
+  public long callWithDouble(long a, long b, double c) {
     try {
       return (long) TAKES_DOUBLE.invokeExact(address, a, b, c);
     } catch (Throwable thrown) {
@@ -112,7 +112,7 @@ record NativeFunction(MemorySegment address) {
     }
   }
 
-  double callForDouble(long a, long b) {
+  public double callForDouble(long a, long b) {
     try {
       return (double) GIVES_DOUBLE.invokeExact(address, a, b);
     } catch (Throwable thrown) {

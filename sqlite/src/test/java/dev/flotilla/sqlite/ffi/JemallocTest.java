@@ -1,7 +1,8 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.ffi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.sqlite.Allocator;
 import java.lang.foreign.MemorySegment;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;

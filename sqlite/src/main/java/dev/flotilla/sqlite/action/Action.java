@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.action;
 
 import java.util.Arrays;
 
@@ -46,7 +46,7 @@ public enum Action {
     this.codes = codes;
   }
 
-  static Action of(int code) {
+  public static Action of(int code) {
     return BY_CODE[code];
   }
 }

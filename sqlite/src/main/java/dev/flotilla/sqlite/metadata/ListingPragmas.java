@@ -1,10 +1,19 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.metadata;
 
 import static com.google.common.collect.ImmutableList.toImmutableList;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.FunctionLibrary;
+import dev.flotilla.sqlite.FunctionResult;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.Supervisor;
+import dev.flotilla.sqlite.TableFunction;
+import dev.flotilla.sqlite.action.Action;
+import dev.flotilla.sqlite.file.MemoryFile;
+import dev.flotilla.sqlite.file.VfsFile;
 import java.util.List;
 
 /**

@@ -1,4 +1,4 @@
-package dev.flotilla.object;
+package dev.flotilla.object.port;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
@@ -24,7 +24,7 @@ public final class RequestShares {
   private final Loop clock;
   private final FairPool pool = new FairPool(MAX_WEIGHT, FairShare.HALF);
 
-  RequestShares(Loop clock) {
+  public RequestShares(Loop clock) {
     this.clock = clock;
   }
 
@@ -58,12 +58,12 @@ public final class RequestShares {
     });
   }
 
-  boolean hasRoom(Tenant tenant, FairShare share) {
+  public boolean hasRoom(Tenant tenant, FairShare share) {
     return pool.hasRoomFor(tenant, share);
   }
 
   /** Null if the tenant is within that share. */
-  @Nullable Failure refusal(Tenant tenant, FairShare share) {
+  public @Nullable Failure refusal(Tenant tenant, FairShare share) {
     return hasRoom(tenant, share)
         ? null
         : Code.OVERLOADED.because(
@@ -71,17 +71,17 @@ public final class RequestShares {
   }
 
   /** Gives the weight of a request that keeps this many bytes. */
-  int draw(Tenant tenant, long bytes) {
+  public int draw(Tenant tenant, long bytes) {
     int weight = (int) (1 + bytes / BYTES_PER_WEIGHT);
     pool.overdraw(tenant, weight);
     return weight;
   }
 
-  void giveBack(Tenant tenant, int weight) {
+  public void giveBack(Tenant tenant, int weight) {
     pool.giveBack(tenant, weight);
   }
 
-  long totalWeight() {
+  public long totalWeight() {
     return pool.totalDrawn();
   }
 }

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.ffi;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -10,71 +10,71 @@ import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 
 /** Native memory by address. Pointers are {@code long}s here, so that a call allocates nothing. */
-final class Memory {
-  static final long NULL = 0;
-  static final int WORD_BYTES = Long.BYTES;
+public final class Memory {
+  public static final long NULL = 0;
+  public static final int WORD_BYTES = Long.BYTES;
 
   /** The destructor that tells SQLite to make its own copy of a value. */
-  static final long TRANSIENT = -1;
+  public static final long TRANSIENT = -1;
 
-  static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+  public static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
   private Memory() {}
 
-  static long getLong(long address) {
+  public static long getLong(long address) {
     return ALL.get(JAVA_LONG, address);
   }
 
-  static void putLong(long address, long value) {
+  public static void putLong(long address, long value) {
     ALL.set(JAVA_LONG, address, value);
   }
 
-  static int getInt(long address) {
+  public static int getInt(long address) {
     return ALL.get(JAVA_INT_UNALIGNED, address);
   }
 
-  static void putInt(long address, int value) {
+  public static void putInt(long address, int value) {
     ALL.set(JAVA_INT, address, value);
   }
 
-  static byte getByte(long address) {
+  public static byte getByte(long address) {
     return ALL.get(JAVA_BYTE, address);
   }
 
-  static byte[] getBytes(long address, int length) {
+  public static byte[] getBytes(long address, int length) {
     byte[] bytes = new byte[length];
     MemorySegment.copy(ALL, JAVA_BYTE, address, bytes, 0, length);
     return bytes;
   }
 
-  static void getBytes(long address, byte[] into, int at, int length) {
+  public static void getBytes(long address, byte[] into, int at, int length) {
     MemorySegment.copy(ALL, JAVA_BYTE, address, into, at, length);
   }
 
-  static void putBytes(long address, byte[] bytes, int from, int until) {
+  public static void putBytes(long address, byte[] bytes, int from, int until) {
     MemorySegment.copy(bytes, from, ALL, JAVA_BYTE, address, until - from);
   }
 
-  static @Nullable String getStringOrNull(long address) {
+  public static @Nullable String getStringOrNull(long address) {
     return address == NULL ? null : ALL.getString(address);
   }
 
   /** The C string at an address, where a null pointer is the empty string. */
-  static String getString(long address) {
+  public static String getString(long address) {
     return address == NULL ? "" : ALL.getString(address);
   }
 
-  static MemorySegment slice(long address, long length) {
+  public static MemorySegment slice(long address, long length) {
     return ALL.asSlice(address, length);
   }
 
   /** A C string that lasts as long as the process. */
-  static long constant(String text) {
+  public static long constant(String text) {
     return Arena.global().allocateFrom(text).address();
   }
 
   /** An array or struct of 64-bit fields that lasts as long as the process. */
-  static long constant(long... words) {
+  public static long constant(long... words) {
     return Arena.global().allocateFrom(JAVA_LONG, words).address();
   }
 }

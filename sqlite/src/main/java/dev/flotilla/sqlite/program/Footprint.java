@@ -1,7 +1,12 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.program;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.sqlite.Connection;
+import dev.flotilla.sqlite.Instruction;
+import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.Statement;
+import dev.flotilla.sqlite.text.Quote;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.Set;

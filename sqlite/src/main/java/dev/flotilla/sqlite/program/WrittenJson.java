@@ -1,7 +1,9 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.program;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import dev.flotilla.sqlite.Instruction;
+import dev.flotilla.sqlite.Statement;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;

@@ -1,4 +1,4 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.text;
 
 /** Puts a stranger's words into SQL. */
 public final class Quote {

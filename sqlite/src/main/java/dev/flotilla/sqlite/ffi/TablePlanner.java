@@ -1,10 +1,12 @@
-package dev.flotilla.sqlite;
+package dev.flotilla.sqlite.ffi;
 
 import static java.lang.foreign.ValueLayout.JAVA_DOUBLE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-/** Tells SQLite's planner that a {@link TableFunction} needs its arguments, in their order. */
-record TablePlanner(int columns, int parameters, double cost) {
+import dev.flotilla.sqlite.error.ResultCode;
+
+/** Tells SQLite's planner that a {@code TableFunction} needs its arguments, in their order. */
+public record TablePlanner(int columns, int parameters, double cost) {
   // The offsets of fields in a sqlite3_index_info, which starts with the number of constraints.
   private static final int CONSTRAINTS = 8;
   private static final int USAGES = 32;
@@ -24,7 +26,7 @@ record TablePlanner(int columns, int parameters, double cost) {
   private static final int NOT_YET_KNOWN = -2;
 
   /** Fills in a {@code sqlite3_index_info}, and gives the result of {@code xBestIndex}. */
-  int answer(long question) {
+  public int answer(long question) {
     for (int parameter = 0; parameter < parameters; parameter++) {
       int constraint = constraintOn(question, columns + parameter);
       if (constraint == NOT_YET_KNOWN) {

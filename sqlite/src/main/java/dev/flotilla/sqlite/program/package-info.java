@@ -1,0 +1,2 @@
+/** Analyses of the bytecode programs into which SQLite compiles statements. */
+package dev.flotilla.sqlite.program;

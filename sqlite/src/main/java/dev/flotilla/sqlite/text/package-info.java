@@ -1,0 +1,2 @@
+/** Builds SQL text from names that come from outside. */
+package dev.flotilla.sqlite.text;
