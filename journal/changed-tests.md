@@ -513,12 +513,12 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 
 | Test or rig | Verdict |
 |---|---|
-| "counts queries that have no answer yet" in `watch/busiest.ts`, from before e1f6b6b3 | Stricter about the wait and the percentile. It now checks the fleet's `running_queries` in place of a node's, so no test reads the field behind the console's column *Running*. |
+| "counts queries that have no answer yet" in `watch/busiest.ts`, from before e1f6b6b3 | Stricter about the wait and the percentile. It now checks the fleet's `running_queries` in place of a node's, so no test read the field behind the console's column *Running*. It has since been given both checks. |
 | `TrackedTransactionsTest` | As strict. Every assertion is kept, and the lone `COMMIT` has its own test. |
 | The simulated network, and `Simulation` with a backup | Sound, and stricter in sum. `NettyNetwork` adopts a caller's record in the same way, and a real fleet that had grown was restored with its first fleet files. Expiry is still checked in half of the runs. |
 | `StoreMeter`, `Aftermath`, `Outages` | As strict as before they were weakened. |
 | `Flood`, `Driver`, `bin/compare` | As strict. The new options leave the default loads alone. In the new large databases, the final count covers only the first 50 rows. |
-| `PlacementTest` | Its bounds went from two copies into a host to four, with the product's. The bound of 12 s for a drain was kept, so it now has more slack. |
+| `PlacementTest` | Its bounds went from two copies into a host to four, with the product's. The bound of 12 s for a drain was kept, so it had more slack. It has since been halved to 6 s. |
 | `HomeCoreTest` | Deleted with the code that it tested. |
 | `ArchitectureTest`, `StartRehearsalIT`, `BulkThreadsTest`, the simulator's `Client` | Stricter, or as strict with a new error code. |
 | `PlantedBug`, the tests of witnesses, the chart's test | Only names and helpers changed. |

@@ -48,4 +48,10 @@ A first version of the test put the heir on an old disk whose mark had gone too,
 
 **One case is left,** which seed 920104 showed at 433900ef. A member was elected between the survey and the fence, so the named heir's log was no longer the best, and the heir rightly refused to begin the era.
 The sequencer then names another in its next attempt. If the centre fails first, nobody does, and the shard stays fenced. `OverrideTest.soDoesOneWhoseShardElectsALeaderJustAfterTheSurvey` is expected to fail, and passes with the election left out.
-A fix might let the best copy stand in once every member has answered, as it does for an heir that has lost its disk. That was not tried.
+A fix might let the best copy stand in once every member has answered, as it does for an heir that has lost its disk. I worked that through on paper, and did not build it, since it can give one era two heirs:
+
+1. The operator counts on A and C, and A is named. B returns, and commits with C in a later term. C then loses its disk.
+2. The sequencer hears from A and C, and appoints A. At the same time A hears from all three, and has B stand in.
+3. If both logs are equally long, their first entries of the era have the same term and index, but different histories.
+
+Today's stand-in is safe only because the named heir's disk is gone. A sound fix would have the heir store that it has given way before another is appointed, which is a new step of the protocol. An outage that ends with the centre's return is the smaller harm.

@@ -83,9 +83,10 @@ describe("what is hot", () => {
 
       // Until then, slow answers of an earlier test may be what the percentile shows.
       await eventually(async () => {
-        const { load } = ok(await cluster.admin<Status>("/status"));
+        const { load, nodes } = ok(await cluster.admin<Status>("/status"));
         assert.ok(load.longest_wait_millis >= 4_000 && (load.p99_millis ?? 0) >= 3_000);
         assert.ok(load.running_queries > 0);
+        assert.ok(nodes.some((node) => (node.load?.running_queries ?? 0) > 0));
       });
       await page
         .locator(".verdict .warn")

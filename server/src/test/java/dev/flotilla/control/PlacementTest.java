@@ -205,7 +205,7 @@ class PlacementTest {
 
     assertThat(Duration.ofNanos(fleet.world.nanos() - start))
         .as("15 shards, four at a time")
-        .isLessThan(Duration.ofSeconds(12));
+        .isLessThan(Duration.ofSeconds(6));
   }
 
   @Test
