@@ -351,7 +351,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   }
 
   @Override
-  public void onDateMark() {
+  public void onDateAnchor() {
     markedNanos = context.loop().nanoTime();
   }
 

@@ -1,6 +1,6 @@
 package dev.flotilla.hrana;
 
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
@@ -41,7 +41,7 @@ public final class LostTransaction {
   private LostTransaction(SqlError error, String baton) {
     this.error = error;
     this.baton = baton;
-    this.ended = BatonMarks.in(baton).isInAutocommit();
+    this.ended = BatonFlags.in(baton).isInAutocommit();
   }
 
   private static Pattern alone(String verb) {
@@ -61,7 +61,7 @@ public final class LostTransaction {
     for (WireReader one = new WireReader(); all.next(PipelineRequest.REQUESTS_FIELD_NUMBER); ) {
       WireWriter.message(answer, Answer.RESULTS_FIELD_NUMBER, lost.respond(one.enter(all)));
     }
-    String next = lost.ended ? BatonMarks.afterRollback(baton) : lost.baton;
+    String next = lost.ended ? BatonFlags.afterRollback(baton) : lost.baton;
     if (!lost.closed && !next.isEmpty()) {
       WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, next);
     }
@@ -76,11 +76,11 @@ public final class LostTransaction {
 
   /** Whether its first statement is a {@code COMMIT} by itself. */
   public static boolean beginsWithCommit(Buffer requests) {
-    return BatonMarks.isAfterFailedCommit(afterFirstOf(requests).baton);
+    return BatonFlags.isAfterFailedCommit(afterFirstOf(requests).baton);
   }
 
   private static LostTransaction afterFirstOf(Buffer requests) {
-    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance(), BatonMarks.lost(""));
+    LostTransaction lost = new LostTransaction(SqlError.getDefaultInstance(), BatonFlags.lost(""));
     WireReader all = new WireReader().open(requests);
     if (all.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {
       var _ = lost.respond(new WireReader().enter(all));
@@ -95,7 +95,7 @@ public final class LostTransaction {
           result
               .getOkBuilder()
               .getGetAutocommitBuilder()
-              .setIsAutocommit(ended || BatonMarks.isAfterFailedCommit(baton));
+              .setIsAutocommit(ended || BatonFlags.isAfterFailedCommit(baton));
       case StreamRequest.CLOSE_FIELD_NUMBER -> {
         ended = true;
         closed = true;
@@ -149,7 +149,7 @@ public final class LostTransaction {
   private boolean rollsBack(WireReader at, int textField) {
     String sql = shortText(at, textField);
     if (COMMIT.matcher(sql).matches()) {
-      baton = BatonMarks.afterFailedCommit(baton);
+      baton = BatonFlags.afterFailedCommit(baton);
     }
     boolean rollsBack = ROLLBACK.matcher(sql).matches();
     ended |= rollsBack;

@@ -10,7 +10,7 @@ import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobTargets;
 import dev.flotilla.wire.job.KeptQuery;
-import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.MigrationsQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ReduceBill;
 import dev.flotilla.wire.job.ReduceQuery;
@@ -57,8 +57,8 @@ public final class JobCalls {
    * To a data shard, with targets that are done. One that never had the job comes back {@code
    * FAILED}, and one that must be asked for again {@code STARTED}.
    */
-  public static final Method<MarksQuery, JobTargets> MARKS =
-      new Method<>(809, "job.marks", Lane.BULK, MarksQuery.parser(), JobTargets.parser());
+  public static final Method<MigrationsQuery, JobTargets> MIGRATIONS =
+      new Method<>(809, "job.marks", Lane.BULK, MigrationsQuery.parser(), JobTargets.parser());
 
   /**
    * From a data shard that is about to run a chunk. It fails unless the job's driver still leads,

@@ -19,7 +19,8 @@ import java.util.stream.Stream;
 public final class JobRules {
   /**
    * A migration can run only while it is among so many of its account's latest. While that holds,
-   * fewer than twice as many others can run, which bounds the marks that a database must keep.
+   * fewer than twice as many others can run, which bounds the migration records that a database
+   * must keep.
    */
   public static final int LIVE_MIGRATIONS = 16;
 

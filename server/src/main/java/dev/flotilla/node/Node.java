@@ -43,7 +43,7 @@ import dev.flotilla.runtime.SqlThread;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.sql.pipeline.Sessions;
 import dev.flotilla.sql.resource.Scratch;
-import dev.flotilla.storage.LevelMark;
+import dev.flotilla.storage.FolderLevel;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.storage.rocks.RocksStore;
@@ -176,7 +176,7 @@ public final class Node {
 
     Identity.Tls tls = fleet.nodesUseTls() ? tlsContexts.betweenNodes(certificates(), name) : null;
     Identity identity = new Identity(name, fleet.secrets().node(), tls);
-    if (LevelMark.wouldRise(dataDir, Release.THIS)) {
+    if (FolderLevel.wouldRise(dataDir, Release.THIS)) {
       SkippedUpgrade.check(identity, fleet);
     }
 

@@ -7,7 +7,7 @@ import dev.flotilla.object.Request.Mode;
 import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.object.session.OpenDatabase;
-import dev.flotilla.object.session.SessionView;
+import dev.flotilla.object.session.ReadWriteSession;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -73,7 +73,7 @@ final class ActiveRequests {
   }
 
   /** A request that is to stand on a draft must have that one's connection, {@code drafted}. */
-  Request newRequest(QueryCall call, @Nullable Stream stream, @Nullable SessionView drafted) {
+  Request newRequest(QueryCall call, @Nullable Stream stream, @Nullable ReadWriteSession drafted) {
     // A request that was sent again ends before its edge gives up, or it could keep the lock.
     long patience = call.patienceMillis - Math.min(REPLY_MILLIS, call.patienceMillis / 2);
     long limitMillis = database.usageGate.requestMillis(database.record);
@@ -89,7 +89,7 @@ final class ActiveRequests {
     }
     boolean isShortOfTime = runningMillis < limitMillis;
     Mode mode = isShortOfTime ? Mode.RESTARTABLE_WHOLE : Mode.RESTARTABLE;
-    SessionView connection = drafted != null ? drafted : node.connections.take(database);
+    ReadWriteSession connection = drafted != null ? drafted : node.connections.take(database);
     Request request = new Request(call, connection, permit, mode, nowNanos, deadlineNanos);
     if (stream != null) {
       request.carried = stream.state;

@@ -1,12 +1,12 @@
 package dev.flotilla.object;
 
-import static dev.flotilla.protocol.BatonMarks.parse;
+import static dev.flotilla.protocol.BatonFlags.parse;
 
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.object.port.Turn;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
 import dev.flotilla.runtime.Buffer;
@@ -57,7 +57,7 @@ final class Batons {
     if (stream.bequest != null) {
       baton.setDatabase(databaseId.hashCode()).setBequest(stream.bequest);
     }
-    stream.baton = stream.marks.baton(baton.build());
+    stream.baton = stream.flags.baton(baton.build());
   }
 
   /** The stream is gone, though its baton has not been used. */
@@ -89,9 +89,9 @@ final class Batons {
     if (text.isEmpty()) {
       return null;
     }
-    BatonMarks marks = BatonMarks.in(text);
-    if (marks.isNew()) {
-      return StreamState.newBuilder().setForeignKeysOff(marks.hasKeysOff()).build();
+    BatonFlags flags = BatonFlags.in(text);
+    if (flags.isNew()) {
+      return StreamState.newBuilder().setForeignKeysOff(flags.hasKeysOff()).build();
     }
     Baton baton = parse(text);
     return baton.hasState() && baton.getDatabase() == databaseId.hashCode()
@@ -126,7 +126,7 @@ final class Batons {
   }
 
   private static Baton contentOf(String text) {
-    return text.isEmpty() || BatonMarks.in(text).isNew() ? Baton.getDefaultInstance() : parse(text);
+    return text.isEmpty() || BatonFlags.in(text).isNew() ? Baton.getDefaultInstance() : parse(text);
   }
 
   static long hash(String text) {

@@ -8,7 +8,7 @@ import dev.flotilla.object.port.BriefPace;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.object.session.Draft;
 import dev.flotilla.object.session.OpenDatabase;
-import dev.flotilla.object.session.SessionView;
+import dev.flotilla.object.session.ReadWriteSession;
 import dev.flotilla.object.session.StoredView;
 import dev.flotilla.object.version.Version;
 import dev.flotilla.protocol.QueryCall;
@@ -96,7 +96,7 @@ public final class Drafter implements QueryCall.Reader {
   private Draft run(
       QueryCall call, OpenDatabase database, @Nullable StreamState carried, Version base) {
     node.workers.onBriefQuery(database.account, database.id());
-    SessionView connection = node.connections.take(database);
+    ReadWriteSession connection = node.connections.take(database);
     Draft draft = new Draft(database, connection, base, carried);
     long limitNanos = MILLISECONDS.toNanos(database.usageGate.requestMillis(database.record));
     connection.setRequest(Request.writeKeyOf(call), /* sender= */ null, /* quota= */ null);

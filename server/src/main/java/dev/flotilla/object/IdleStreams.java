@@ -8,8 +8,8 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.Turn;
 import dev.flotilla.object.session.OpenDatabase;
-import dev.flotilla.object.session.SessionView;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.object.session.ReadWriteSession;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.TableScope;
 import dev.flotilla.storage.Records;
@@ -33,7 +33,7 @@ final class IdleStreams {
   private final Tenant tenant;
   private final StreamShares shares;
   private final String databaseId;
-  private final Consumer<SessionView> close;
+  private final Consumer<ReadWriteSession> close;
   private final Map<String, Stream> streams = new HashMap<>(0);
 
   /** Most databases never get a stream that outlasts a request. */
@@ -44,7 +44,7 @@ final class IdleStreams {
       NodeContext context,
       OpenDatabase database,
       StreamShares shares,
-      Consumer<SessionView> close) {
+      Consumer<ReadWriteSession> close) {
     this.context = context;
     this.tenant = database.tenant;
     this.shares = shares;
@@ -101,14 +101,14 @@ final class IdleStreams {
     boolean isPlain =
         own.isEmpty()
             || before != null
-            || (Batons.contextOf(own) != 0 && !BatonMarks.in(own).isTied());
+            || (Batons.contextOf(own) != 0 && !BatonFlags.in(own).isTied());
     long context = Batons.contextOf(left);
     Map<Integer, String> storedSql = context == 0 ? Map.of() : storedSqlAfter(repeat);
     if (after == null
         || !isPlain
         || mayHideSetting(repeat, first, after)
         || (context != 0 && context != Batons.contextOf(storedSql))) {
-      return BatonMarks.in(left).deadBaton();
+      return BatonFlags.in(left).deadBaton();
     }
     StreamState.Builder state = after.toBuilder().putAllStoredSql(storedSql);
     if (after.getForeignKeysOff() == first.getForeignKeysOff()) {
@@ -119,7 +119,7 @@ final class IdleStreams {
     }
     Stream stream = new Stream(tenant, state.build());
     stream.context = context;
-    stream.markFor(BatonMarks.in(own).isTracked() || BatonMarks.in(left).isTracked());
+    stream.markFor(BatonFlags.in(own).isTracked() || BatonFlags.in(left).isTracked());
     stream.scope = TableScope.of(repeat.grant);
     batons().issue(stream, null);
     suspend(stream);
@@ -161,7 +161,8 @@ final class IdleStreams {
   /** Ends the transactions that read this version or a later one. */
   void endThoseReading(long version) {
     streams.values().stream()
-        .filter(it -> it.heldVersion() >= version && it.heldVersion() != SessionView.NO_SNAPSHOT)
+        .filter(
+            it -> it.heldVersion() >= version && it.heldVersion() != ReadWriteSession.NO_SNAPSHOT)
         .toList()
         .forEach(this::expire);
   }
@@ -219,7 +220,7 @@ final class IdleStreams {
     return streams.values().stream()
         .mapToLong(Stream::heldVersion)
         .min()
-        .orElse(SessionView.NO_SNAPSHOT);
+        .orElse(ReadWriteSession.NO_SNAPSHOT);
   }
 
   boolean isEmpty() {

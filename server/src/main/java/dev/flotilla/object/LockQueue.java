@@ -1,7 +1,7 @@
 package dev.flotilla.object;
 
 import com.google.common.collect.Iterables;
-import dev.flotilla.object.session.SessionView;
+import dev.flotilla.object.session.ReadWriteSession;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -43,7 +43,7 @@ final class LockQueue {
   /** A request whose turn with the lock came to nothing goes {@code first}. */
   void add(Request request, boolean first) {
     request.transactionsAtParking = transactions;
-    mayHaveSnapshots |= request.connection.heldVersion() != SessionView.NO_SNAPSHOT;
+    mayHaveSnapshots |= request.connection.heldVersion() != ReadWriteSession.NO_SNAPSHOT;
     if (first) {
       requests.addFirst(request);
     } else {

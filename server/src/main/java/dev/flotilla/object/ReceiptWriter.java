@@ -89,7 +89,7 @@ final class ReceiptWriter {
       int answer = WireWriter.begin(out, Receipt.ANSWER_FIELD_NUMBER);
       Stream stream = request.stream();
       if (stream != null) {
-        String baton = stream.connection == null ? stream.baton : stream.marks.deadBaton();
+        String baton = stream.connection == null ? stream.baton : stream.flags.deadBaton();
         WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
       }
       out.put(results.array(), 0, results.size());

@@ -10,7 +10,7 @@ import dev.flotilla.object.RequestState.Parked;
 import dev.flotilla.object.RequestState.Ready;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.object.port.Turn;
-import dev.flotilla.object.session.SessionView;
+import dev.flotilla.object.session.ReadWriteSession;
 import dev.flotilla.object.version.Commit;
 import dev.flotilla.object.version.Version;
 import dev.flotilla.protocol.JobVisit;
@@ -51,7 +51,7 @@ final class Request {
   /** The caller's, and so not to be looked at once the request has ended. */
   final QueryCall call;
 
-  final SessionView connection;
+  final ReadWriteSession connection;
   final Permit permit;
   final ClientDoubt client;
   final long admittedNanos;
@@ -134,7 +134,7 @@ final class Request {
 
   Request(
       QueryCall call,
-      SessionView connection,
+      ReadWriteSession connection,
       Permit permit,
       Mode mode,
       long admittedNanos,
@@ -292,7 +292,7 @@ final class Request {
    * frees its SQLite connection, and spares a transaction that has read from failing as stale.
    */
   boolean shouldWaitAfresh(long nowNanos) {
-    boolean hasSnapshot = connection.heldVersion() != SessionView.NO_SNAPSHOT;
+    boolean hasSnapshot = connection.heldVersion() != ReadWriteSession.NO_SNAPSHOT;
     return isRestartable()
         && connection.commits.isEmpty()
         && (workedNanos < MAX_RERUN_NANOS
@@ -313,7 +313,7 @@ final class Request {
   }
 
   private long heldVersion() {
-    return dropped == null ? connection.heldVersion() : SessionView.NO_SNAPSHOT;
+    return dropped == null ? connection.heldVersion() : ReadWriteSession.NO_SNAPSHOT;
   }
 
   /** If so, it cannot keep the write lock past its turn. */

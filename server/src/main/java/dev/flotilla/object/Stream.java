@@ -1,10 +1,10 @@
 package dev.flotilla.object;
 
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.object.session.SessionView;
+import dev.flotilla.object.session.ReadWriteSession;
 import dev.flotilla.protocol.AnswerDigest;
-import dev.flotilla.protocol.BatonMarks;
-import dev.flotilla.protocol.BatonMarks.Tracking;
+import dev.flotilla.protocol.BatonFlags;
+import dev.flotilla.protocol.BatonFlags.Tracking;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
@@ -21,7 +21,7 @@ final class Stream {
   final StreamState state;
 
   /** For a transaction, temporary tables or settings. The state then means nothing. */
-  final @Nullable SessionView connection;
+  final @Nullable ReadWriteSession connection;
 
   final boolean inTransaction;
   final boolean holdsLock;
@@ -33,7 +33,7 @@ final class Stream {
   /** A version that it reads, and that no answer has waited for yet. The next one must. */
   long unshownVersion;
 
-  BatonMarks marks = BatonMarks.NONE;
+  BatonFlags flags = BatonFlags.NONE;
 
   /** See {@link dev.flotilla.wire.move.Baton}. */
   long context;
@@ -76,7 +76,7 @@ final class Stream {
     this.memoryBytes = OWN_BYTES + state.getSerializedSize();
   }
 
-  Stream(SessionView connection) {
+  Stream(ReadWriteSession connection) {
     this.tenant = connection.tenant();
     this.state = StreamState.getDefaultInstance();
     this.connection = connection;
@@ -87,7 +87,7 @@ final class Stream {
   }
 
   /**
-   * Sets its marks and its bequest. {@code isAsked} says that its last request ended by asking
+   * Sets its flags and its bequest. {@code isAsked} says that its last request ended by asking
    * whether it is in autocommit.
    */
   void markFor(boolean isAsked) {
@@ -105,12 +105,12 @@ final class Stream {
     boolean isWorthKeeping = hasKeysOff || (!hasStoredSql && hasNumbers);
     if (connection != null && inTransaction) {
       Tracking tracking = isAsked ? Tracking.IN_TRANSACTION : Tracking.NONE;
-      marks =
-          new BatonMarks(
+      flags =
+          new BatonFlags(
               tracking, hasKeysOff, connection.session.isTied(), holdsLock, /* isNew= */ false);
     } else if (connection != null || isWorthKeeping) {
       boolean isTied = connection != null;
-      marks = BatonMarks.inAutocommit(hasKeysOff && !isTied, isTied, /* isNew= */ false);
+      flags = BatonFlags.inAutocommit(hasKeysOff && !isTied, isTied, /* isNew= */ false);
     }
     if (isAsked && hasNumbers && !fitsInBaton()) {
       bequest = numbers;
@@ -122,7 +122,7 @@ final class Stream {
   }
 
   long heldVersion() {
-    return connection == null ? SessionView.NO_SNAPSHOT : connection.heldVersion();
+    return connection == null ? ReadWriteSession.NO_SNAPSHOT : connection.heldVersion();
   }
 
   /** Whether it can go on under another leader, but only if it is sent there. */

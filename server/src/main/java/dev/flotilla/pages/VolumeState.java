@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.ClockDoubt;
 import dev.flotilla.wire.pages.ClockJump;
-import dev.flotilla.wire.pages.DateMark;
+import dev.flotilla.wire.pages.DateAnchor;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.SlowSpell;
 import dev.flotilla.wire.pages.Volume;
@@ -35,7 +35,7 @@ public final class VolumeState {
   private final boolean isLeased;
   private @Nullable ClockJump clockJump;
   private final List<SlowSpell> slowSpells;
-  private final List<DateMark> dateMarks;
+  private final List<DateAnchor> dateAnchors;
   private final List<ClockDoubt> clockDoubts;
   private final List<Checkpoint> checkpoints;
   private int deleteCeiling;
@@ -59,7 +59,7 @@ public final class VolumeState {
     this.isLeased = volume.getLeased();
     this.clockJump = volume.hasClockJump() ? volume.getClockJump() : null;
     this.slowSpells = volume.getSlowSpellsList();
-    this.dateMarks = volume.getDateMarksList();
+    this.dateAnchors = volume.getDateAnchorsList();
     this.clockDoubts = volume.getClockDoubtsList();
     this.checkpoints = volume.getCheckpointsList();
     this.deleteCeiling = volume.getDeleteCeiling();
@@ -77,7 +77,7 @@ public final class VolumeState {
             .setIsBranch(isBranch)
             .setLeased(isLeased)
             .addAllSlowSpells(slowSpells)
-            .addAllDateMarks(dateMarks)
+            .addAllDateAnchors(dateAnchors)
             .addAllClockDoubts(clockDoubts)
             .addAllCheckpoints(checkpoints)
             .setDeleteCeiling(deleteCeiling)

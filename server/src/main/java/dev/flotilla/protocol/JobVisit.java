@@ -22,7 +22,10 @@ public record JobVisit(
     Runnable checkTerm) {
   /** What becomes of the pipeline's commit. */
   public enum Commit {
-    /** It carries the job's mark in place of a receipt, and is logged even if it is empty. */
+    /**
+     * The commit carries the job's migration record in place of a receipt, and is logged even if it
+     * is empty.
+     */
     MARKED,
     /** It meets every check, and then fails with {@code DRY_RUN}. */
     DROPPED

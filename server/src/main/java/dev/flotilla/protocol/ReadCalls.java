@@ -7,18 +7,18 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.copy.Pages;
 import dev.flotilla.wire.order.Moment;
 import dev.flotilla.wire.raft.LeaderAck;
+import dev.flotilla.wire.read.CopyUpdate;
 import dev.flotilla.wire.read.Fetch;
 import dev.flotilla.wire.read.HeadStart;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
-import dev.flotilla.wire.read.News;
 import dev.flotilla.wire.read.Notice;
-import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.QuickNews;
-import dev.flotilla.wire.read.QuickQuestion;
+import dev.flotilla.wire.read.QuickReadIndexReply;
+import dev.flotilla.wire.read.QuickReadIndexRequest;
+import dev.flotilla.wire.read.ReadIndexRequest;
 import dev.flotilla.wire.read.ReadPlan;
 import dev.flotilla.wire.read.ReadReport;
-import dev.flotilla.wire.read.Summons;
+import dev.flotilla.wire.read.WitnessRequest;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import dev.flotilla.wire.usage.Excess;
@@ -32,18 +32,22 @@ public final class ReadCalls {
   public static final Method<Query, Answer> READ =
       new Method<>(370, "read.query", Lane.REQUEST, Query.parser(), Answer.parser());
 
-  /** To a leader, which answers once a quorum has confirmed it since the question came. */
-  public static final Method<Question, News> ASK =
-      new Method<>(371, "read.ask", Lane.REQUEST, Question.parser(), News.parser());
+  /** To a leader, which answers once a quorum has confirmed it since the request came. */
+  public static final Method<ReadIndexRequest, CopyUpdate> ASK =
+      new Method<>(371, "read.ask", Lane.REQUEST, ReadIndexRequest.parser(), CopyUpdate.parser());
 
   /** To a leader, which answers at once. */
-  public static final Method<QuickQuestion, QuickNews> ASK_QUICKLY =
+  public static final Method<QuickReadIndexRequest, QuickReadIndexReply> ASK_QUICKLY =
       new Method<>(
-          379, "read.ask.quickly", Lane.REQUEST, QuickQuestion.parser(), QuickNews.parser());
+          379,
+          "read.ask.quickly",
+          Lane.REQUEST,
+          QuickReadIndexRequest.parser(),
+          QuickReadIndexReply.parser());
 
-  /** To the witness of a quick question. */
-  public static final Method<Summons, LeaderAck> SUMMON =
-      new Method<>(389, "read.summon", Lane.REQUEST, Summons.parser(), LeaderAck.parser());
+  /** To the witness of a quick request. */
+  public static final Method<WitnessRequest, LeaderAck> ASK_WITNESS =
+      new Method<>(389, "read.summon", Lane.REQUEST, WitnessRequest.parser(), LeaderAck.parser());
 
   /** To a leader, for at most {@link CopyCalls#MAX_PAGES}. */
   public static final Method<Fetch, Pages> FETCH =

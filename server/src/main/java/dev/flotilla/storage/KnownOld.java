@@ -10,9 +10,9 @@ import java.util.HashSet;
 import java.util.Set;
 
 /**
- * A store's notes that its {@link dev.flotilla.storage.log.Mark} showed it to lack writes that the
- * node had synced, of all shards or of some. The mark shows that at one start only, so a note stays
- * until its reader has stored what follows from it.
+ * A store's notes that its {@link dev.flotilla.storage.log.SyncMark} showed it to lack writes that
+ * the node had synced, of all shards or of some. The mark shows that at one start only, so a note
+ * stays until its reader has stored what follows from it.
  *
  * <p>Each start's note has its own key, since the log that is replayed after it may clear an
  * earlier one.

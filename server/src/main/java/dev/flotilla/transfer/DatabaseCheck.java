@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.ReplicaSchema;
 import dev.flotilla.sql.text.RandomRowid;
 import dev.flotilla.sqlite.error.SqliteException;
 import dev.flotilla.sqlite.file.DiskFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,7 @@ final class DatabaseCheck {
     FileHeader.leaveWalMode(file);
     String subject = isFile ? "the SQLite file" : "the database that the dump makes";
     // A dump's tables may have been filled behind SQLite's back, so its writer vouches for nothing.
-    WriterMark writer = isFile ? FileHeader.writer(file) : new WriterMark(0);
+    WriterVersion writer = isFile ? FileHeader.writer(file) : new WriterVersion(0);
     Integrity integrity =
         new Integrity(
             scratch, file, subject, writer.withWordsChecked(false), /* isDump= */ !isFile);
@@ -61,7 +61,7 @@ final class DatabaseCheck {
     if (file.size() > scratch.limits().databaseBytes()) {
       throw tooLarge(scratch.limits());
     }
-    FileHeader.setWriter(file, scratch.writerMarkAfter(writer));
+    FileHeader.setWriter(file, scratch.writerVersionAfter(writer));
     return file;
   }
 

@@ -6,7 +6,7 @@ import com.google.common.primitives.Ints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sqlite.file.DiskFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -74,12 +74,12 @@ public final class FileHeader {
    * No host runs a database on an older SQLite than this field names. What counts is the one that
    * has checked the file here, and not whichever wrote it elsewhere.
    */
-  static void setWriter(DiskFile file, WriterMark mark) throws IOException {
-    file.write(MemorySegment.ofArray(Ints.toByteArray(mark.value())), WRITER_VERSION);
+  static void setWriter(DiskFile file, WriterVersion writer) throws IOException {
+    file.write(MemorySegment.ofArray(Ints.toByteArray(writer.value())), WRITER_VERSION);
   }
 
-  static WriterMark writer(DiskFile file) throws IOException {
-    return new WriterMark(Ints.fromByteArray(file.read(WRITER_VERSION, Integer.BYTES)));
+  static WriterVersion writer(DiskFile file) throws IOException {
+    return new WriterVersion(Ints.fromByteArray(file.read(WRITER_VERSION, Integer.BYTES)));
   }
 
   /** A database with nothing in it: the header, then the schema's empty leaf. */

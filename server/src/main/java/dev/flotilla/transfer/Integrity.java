@@ -8,7 +8,7 @@ import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.error.SqliteException;
 import dev.flotilla.sqlite.file.DiskFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.sqlite.text.Quote;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -45,14 +45,14 @@ final class Integrity {
   private boolean needsReindex;
 
   Integrity(
-      TransferSpace scratch, DiskFile file, String subject, WriterMark writer, boolean isDump) {
+      TransferSpace scratch, DiskFile file, String subject, WriterVersion writer, boolean isDump) {
     this.scratch = scratch;
     this.file = file;
     this.subject = subject;
     this.isDump = isDump;
     this.isAFleets = writer.mayBeAFleets();
-    this.isUpToDate = writer.equals(scratch.writerMark());
-    this.hasThisSqlite = writer.equals(WriterMark.of(scratch.library(), writer.edition()));
+    this.isUpToDate = writer.equals(scratch.writerVersion());
+    this.hasThisSqlite = writer.equals(WriterVersion.of(scratch.library(), writer.edition()));
   }
 
   /** It leaves the virtual tables out, one of which could stop the whole check. */

@@ -10,7 +10,7 @@ import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.file.DiskFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.io.Closeable;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -68,16 +68,16 @@ final class TransferSpace implements Closeable, TextWork.Bounds {
     return Edition.atLevel(fleetLevel);
   }
 
-  WriterMark writerMark() {
-    return WriterMark.of(library, edition());
+  WriterVersion writerVersion() {
+    return WriterVersion.of(library, edition());
   }
 
   /** For an upload. Its host checks its full-text words, unless a fleet has done so already. */
-  WriterMark writerMarkAfter(WriterMark writer) {
-    return writerMark()
+  WriterVersion writerVersionAfter(WriterVersion writer) {
+    return writerVersion()
         .withWordsChecked(
-            fleetLevel >= WriterMark.CHECKED_WORDS_LEVEL
-                && writer.equals(writerMark().withWordsChecked(true)));
+            fleetLevel >= WriterVersion.CHECKED_WORDS_LEVEL
+                && writer.equals(writerVersion().withWordsChecked(true)));
   }
 
   Limits limits() {

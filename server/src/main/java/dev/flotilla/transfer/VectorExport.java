@@ -15,7 +15,7 @@ import dev.flotilla.sqlite.error.ResultCode;
 import dev.flotilla.sqlite.error.SqliteException;
 import dev.flotilla.sqlite.file.DiskFile;
 import dev.flotilla.sqlite.file.VfsFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.sqlite.text.Quote;
 import dev.flotilla.sqlite.vector.VectorBlob;
 import dev.flotilla.transfer.LibsqlGraph.Node;
@@ -41,7 +41,7 @@ public final class VectorExport {
   /** A file with no vector index stays as it is, and so does one that is corrupt. */
   public static void addGraphs(Path path) throws IOException {
     try (DiskFile file = DiskFile.open(path)) {
-      WriterMark writer = FileHeader.writer(file);
+      WriterVersion writer = FileHeader.writer(file);
       try (Connection connection =
           Sqlite.load().open(new Unlimited(file, path.resolveSibling("")))) {
         connection.execute("BEGIN");

@@ -15,9 +15,9 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
-import dev.flotilla.wire.usage.QuotaNews;
 import dev.flotilla.wire.usage.QuotaQuery;
 import dev.flotilla.wire.usage.QuotaUpdate;
+import dev.flotilla.wire.usage.QuotaUpdates;
 import dev.flotilla.wire.usage.QuotaVersions;
 import dev.flotilla.wire.usage.Standing;
 import io.netty.util.collection.LongObjectHashMap;
@@ -154,12 +154,12 @@ public final class QuotaWatcher implements Quotas {
     long askedNanos = context.loop().nanoTime();
     QuotaVersions question = known.clone().addAllSuspendedByNotice(notices.accounts()).build();
     relays
-        .call(RelayCalls.QUOTAS, question, QuotaNews::getStale)
+        .call(RelayCalls.QUOTAS, question, QuotaUpdates::getStale)
         .thenAccept(news -> hear(news, askedNanos));
     context.loop().schedule(context.loop().untilTick(PERIOD), this::askRelay);
   }
 
-  private void hear(QuotaNews news, long askedNanos) {
+  private void hear(QuotaUpdates news, long askedNanos) {
     news.getUpdatesList().forEach(this::apply);
     news.getNoticesList().forEach(notices::add);
     news.getErasMap()

@@ -10,8 +10,8 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Placement;
-import dev.flotilla.wire.usage.QuotaNews;
 import dev.flotilla.wire.usage.QuotaQuery;
+import dev.flotilla.wire.usage.QuotaUpdates;
 import dev.flotilla.wire.usage.QuotaVersions;
 import dev.flotilla.wire.usage.Report;
 import java.time.Duration;
@@ -91,7 +91,7 @@ public final class Relay {
     }
   }
 
-  private QuotaNews news(QuotaVersions known) {
+  private QuotaUpdates news(QuotaVersions known) {
     long now = loop.nanoTime();
     boolean waking = !isUsed();
     usedUntilNanos = now + UNUSED.toNanos();
@@ -101,7 +101,8 @@ public final class Relay {
     }
     // A copy that is only now being woken gets its chance, or readers would never settle on it.
     boolean hasHadItsChance = now - wokenNanos > QuotaWatcher.STALE.toNanos();
-    QuotaNews.Builder news = QuotaNews.newBuilder().setStale(shards.directory().known().isEmpty());
+    QuotaUpdates.Builder news =
+        QuotaUpdates.newBuilder().setStale(shards.directory().known().isEmpty());
     lines.forEach((shard, line) -> {
       long version = known.getVersionsOrDefault(shard, 0);
       if (line.overLimit.version() > version) {

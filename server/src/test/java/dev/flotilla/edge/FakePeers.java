@@ -55,7 +55,7 @@ import java.util.function.Consumer;
 
 /** A routing replica, a host and a sequencer whose knowledge a test sets by hand. */
 public final class FakePeers {
-  /** A {@link #batonMark}. */
+  /** A {@link #batonFlag}. */
   public static final String HOLDS_LOCK = "w.";
 
   public static final long ACCOUNT = 7;
@@ -93,7 +93,7 @@ public final class FakePeers {
   public int snapshots;
   public long sourceVersion = 1;
   public long sourceTimeMillis;
-  public String batonMark = "";
+  public String batonFlag = "";
 
   /** The one shard that takes branches, or 0 for any. */
   public int pinnedTo;
@@ -252,7 +252,7 @@ public final class FakePeers {
     if (queryFailure.isPresent()) {
       throw queryFailure.get();
     }
-    Answer.Builder answer = Answer.newBuilder().setBaton(batonMark + "baton-" + queries.size());
+    Answer.Builder answer = Answer.newBuilder().setBaton(batonFlag + "baton-" + queries.size());
     for (StreamRequest request : query.getRequestsList()) {
       StreamResponse.Builder response = answer.addResultsBuilder().getOkBuilder();
       if (request.hasClose()) {

@@ -10,7 +10,7 @@ import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.transport.Method;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -47,7 +47,7 @@ final class FormatList {
     FormatList list = new FormatList();
     list.facts.add(
         "sqlite "
-            + WriterMark.of(Sqlite.load(), Edition.atLevel(Release.THIS.newestLevel()))
+            + WriterVersion.of(Sqlite.load(), Edition.atLevel(Release.THIS.newestLevel()))
                 .withWordsChecked(true)
                 .value());
     String product = Node.class.getProtectionDomain().getCodeSource().getLocation().getPath();

@@ -6,7 +6,7 @@ import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.log.LogSizes;
 import dev.flotilla.storage.log.LoggedStore;
-import dev.flotilla.storage.log.Mark;
+import dev.flotilla.storage.log.SyncMark;
 import dev.flotilla.storage.log.SyncPoint;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -183,8 +183,8 @@ public final class Disk {
   }
 
   LoggedStore.Parts parts(Loop loop, Executor sync, Executor checkpoint, Executor flush) {
-    Mark sharedMemory =
-        new Mark() {
+    SyncMark sharedMemory =
+        new SyncMark() {
           @Override
           public SyncPoint read() {
             return mark;

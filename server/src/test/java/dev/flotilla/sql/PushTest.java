@@ -33,8 +33,9 @@ final class PushTest extends SessionFixture {
     database.refusesPushes = true;
     database.commits.clear();
     StreamRequest question =
-        Requests.batch(Step.newBuilder().setStmt(stmt(Push.SELECT_MARK, "replica")).build());
-    for (StreamRequest request : List.of(question, push(), push(addParent(2, "b"), mark(0, 1)))) {
+        Requests.batch(Step.newBuilder().setStmt(stmt(Push.SELECT_RECEIPT, "replica")).build());
+    for (StreamRequest request :
+        List.of(question, push(), push(addParent(2, "b"), receipt(0, 1)))) {
       assertThat(connect().error(request))
           .contains("BLOCKED", "accept_pushes")
           .doesNotContain("no such table");
@@ -80,7 +81,7 @@ final class PushTest extends SessionFixture {
     Client reader = connect(SCHEMA);
     Stmt.Builder note = stmt("INSERT INTO \"turso_sync_note\"(\"id\") VALUES (?)", 2);
     Stmt.Builder replaced = stmt("DELETE FROM \"turso_sync_note\" WHERE \"id\" = ?", 2);
-    assertApplied(note, addParent(2, "b"), replaced, note, mark(0, 4));
+    assertApplied(note, addParent(2, "b"), replaced, note, receipt(0, 4));
     assertThat(reader.query("SELECT count(*) FROM parent")).isEqualTo("2");
   }
 
@@ -164,11 +165,11 @@ final class PushTest extends SessionFixture {
   void whatAnEarlierTryHasAppliedIsNotAppliedAgain() {
     Client reader = connect(SCHEMA);
     Stmt.Builder row = stmt("INSERT INTO \"log\"(\"id\") VALUES (?)", 1);
-    assertApplied(row, mark(0, 1));
-    assertThat(connect().send(push(row, mark(0, 1))).hasOk()).isTrue();
-    assertRefused("push again", row, row, mark(0, 2));
-    assertApplied(row, mark(0, 2));
-    assertApplied(row, mark(1, 1));
+    assertApplied(row, receipt(0, 1));
+    assertThat(connect().send(push(row, receipt(0, 1))).hasOk()).isTrue();
+    assertRefused("push again", row, row, receipt(0, 2));
+    assertApplied(row, receipt(0, 2));
+    assertApplied(row, receipt(1, 1));
     assertThat(reader.query("SELECT count(*) FROM log")).isEqualTo("3");
   }
 
@@ -176,9 +177,9 @@ final class PushTest extends SessionFixture {
   void aReplicaThatNeverPullsLeavesOneRow() {
     Client reader = connect(SCHEMA);
     for (int number = 1; number <= 150; number++) {
-      assertApplied(stmt("INSERT INTO log VALUES (?)", number), mark(0, number));
+      assertApplied(stmt("INSERT INTO log VALUES (?)", number), receipt(0, number));
     }
-    assertThat(reader.query("SELECT count(*) FROM " + Push.MARKS)).isEqualTo("1");
+    assertThat(reader.query("SELECT count(*) FROM " + Push.RECEIPTS)).isEqualTo("1");
   }
 
   @ParameterizedTest
@@ -187,9 +188,9 @@ final class PushTest extends SessionFixture {
     Client reader = connect(SCHEMA + "INSERT INTO parent (id, name) VALUES (9, zeroblob(90000))");
     database.overLimit = !isDiskFull;
     database.takesOnlyDeletes = isDiskFull;
-    assertApplied(deleteParent(1), mark(0, 1));
-    assertRefused("BLOCKED", addParent(2, "b"), mark(0, 2));
-    assertApplied(addParent(2, "b"), deleteParent(2), deleteParent(9), mark(0, 4));
+    assertApplied(deleteParent(1), receipt(0, 1));
+    assertRefused("BLOCKED", addParent(2, "b"), receipt(0, 2));
+    assertApplied(addParent(2, "b"), deleteParent(2), deleteParent(9), receipt(0, 4));
     assertThat(reader.query("SELECT count(*) FROM parent")).isEqualTo("0");
   }
 
@@ -227,10 +228,10 @@ final class PushTest extends SessionFixture {
         insert.getSql() + " ON CONFLICT(id) DO UPDATE SET id = excluded.id, name = excluded.name");
   }
 
-  private static Stmt.Builder mark(int pulls, long lastChange) {
+  private static Stmt.Builder receipt(int pulls, long lastChange) {
     return stmt(
         "INSERT INTO "
-            + Push.MARKS
+            + Push.RECEIPTS
             + "(client_id, pull_gen, change_id) VALUES (?, ?, ?) ON CONFLICT(client_id) DO UPDATE"
             + " SET pull_gen=excluded.pull_gen, change_id=excluded.change_id",
         "replica",
@@ -247,7 +248,7 @@ final class PushTest extends SessionFixture {
         Condition.newBuilder().setNot(Condition.newBuilder().setIsAutocommit(Requests.NOTHING));
     List<Step> steps = new ArrayList<>();
     steps.add(Requests.step("BEGIN IMMEDIATE"));
-    steps.add(Requests.step(isOpen, Push.CREATE_MARKS));
+    steps.add(Requests.step(isOpen, Push.CREATE_RECEIPTS));
     for (Stmt.Builder change : changes) {
       steps.add(Step.newBuilder().setCondition(isOpen).setStmt(change).build());
     }

@@ -75,7 +75,7 @@ class ReuseDifferentialTest {
     }
     ByteBuffer file = ByteBuffer.wrap(Files.readAllBytes(path));
     MemoryDatabase made = new MemoryDatabase();
-    made.load(file.putInt(/* the writer's mark */ 96, pooled.writerMark().value()).array());
+    made.load(file.putInt(/* the writer's mark */ 96, pooled.writerVersion().value()).array());
     return made.pages();
   }
 

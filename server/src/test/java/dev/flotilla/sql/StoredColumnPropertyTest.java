@@ -3,7 +3,7 @@ package dev.flotilla.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.wire.hrana.StreamResult;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -100,7 +100,7 @@ class StoredColumnPropertyTest extends SessionFixture {
               """
                   .formatted(script));
     }
-    int mark = WriterMark.of(Sqlite.load()).value();
+    int mark = WriterVersion.of(Sqlite.load()).value();
     database = new MemoryDatabase();
     database.load(ByteBuffer.wrap(Files.readAllBytes(file)).putInt(96, mark).array());
   }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -364,7 +364,7 @@ class StoredColumnsTest extends SessionFixture {
 
   @Test
   void theTriggersOfRelease030StillWorkAndCanBeDropped() throws IOException {
-    int mark = WriterMark.of(Sqlite.load()).value();
+    int mark = WriterVersion.of(Sqlite.load()).value();
     database.load(ByteBuffer.wrap(stored("flotilla-0.3.0-triggers.db")).putInt(96, mark).array());
     Client client = connect();
 

@@ -2,7 +2,7 @@ package dev.flotilla.sqlite;
 
 /**
  * What the {@link SqlFunction}s compute. Indexes store their results, so a correction that changes
- * a result makes a new edition, which a database's {@code WriterMark} records.
+ * a result makes a new edition, which a database's {@code WriterVersion} records.
  */
 public enum Edition {
   /** That of release 0.4.0, whose regular expressions confuse some cases and miss newer letters. */

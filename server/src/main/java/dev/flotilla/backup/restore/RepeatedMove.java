@@ -7,7 +7,7 @@ import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.host.state.StoredRecords;
 import dev.flotilla.pages.ClockDoubts;
-import dev.flotilla.pages.DateMarks;
+import dev.flotilla.pages.DateAnchors;
 import dev.flotilla.pages.LayerCopy;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -18,7 +18,7 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.move.Parcel;
 import dev.flotilla.wire.move.Unpack;
-import dev.flotilla.wire.pages.DateMark;
+import dev.flotilla.wire.pages.DateAnchor;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Command;
 import java.util.List;
@@ -43,7 +43,7 @@ record RepeatedMove(View store, int shard, EarlierStays.Copy copy) {
             hasStarted
                 ? Stream.empty()
                 : Stream.of(DataCommand.newBuilder().setExpect(copy.moving())),
-            WholeCopy.of(copy.store(), copy.state(), withOwnDateMarks()).map(this::unpack))
+            WholeCopy.of(copy.store(), copy.state(), withOwnDateAnchors()).map(this::unpack))
         .map(step ->
             Command.newBuilder().setOwn(step.build().toByteString()).build().toByteString());
   }
@@ -53,22 +53,22 @@ record RepeatedMove(View store, int shard, EarlierStays.Copy copy) {
         .setUnpack(Unpack.newBuilder().setLayer(layer()).setParcel(parcel));
   }
 
-  /** Each shard's steady clock stands at its last mark. */
-  private ObjectRecord withOwnDateMarks() {
+  /** Each shard's steady clock stands at its last anchor. */
+  private ObjectRecord withOwnDateAnchors() {
     ShardState own = new ShardState(store, shard, () -> 1, new ShardState.Listener() {});
     SummaryOrBuilder source = copy.state().summary();
     Volume sent =
-        DateMarks.at(steadyMillis(source), source.getDateMarksList())
+        DateAnchors.at(steadyMillis(source), source.getDateAnchorsList())
             .sendWith(
                 new ClockDoubts(source.getClockDoubtsList()).sendWith(copy.record().getVolume()));
     return copy.record().toBuilder()
-        .setVolume(DateMarks.receive(sent, steadyMillis(own.summary())))
+        .setVolume(DateAnchors.receive(sent, steadyMillis(own.summary())))
         .build();
   }
 
   private static long steadyMillis(SummaryOrBuilder summary) {
-    List<DateMark> marks = summary.getDateMarksList();
-    return marks.isEmpty() ? 0 : marks.getLast().getSteadyMillis();
+    List<DateAnchor> anchors = summary.getDateAnchorsList();
+    return anchors.isEmpty() ? 0 : anchors.getLast().getSteadyMillis();
   }
 
   private long layer() {

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
 import dev.flotilla.backup.archive.Archive;
-import dev.flotilla.backup.archive.Stocktake;
+import dev.flotilla.backup.archive.BucketListing;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.wire.raft.Position;
 import java.time.Duration;
@@ -28,11 +28,11 @@ record Patrol(String fleet, Threads threads) {
    * @param settled its own segments lead this far, and the rest is in bundles
    */
   record Footprint(Archive archive, Base base, Position settled, @Nullable String pointer) {
-    private boolean isIn(Stocktake stocktake) {
-      return stocktake.hasLog(archive, base.point(), settled)
-          && stocktake.hasParts(archive, base.parts())
-          && (pointer == null || stocktake.hasPointer(archive, pointer))
-          && stocktake.hasManifest(archive, base.point());
+    private boolean isIn(BucketListing listing) {
+      return listing.hasLog(archive, base.point(), settled)
+          && listing.hasParts(archive, base.parts())
+          && (pointer == null || listing.hasPointer(archive, pointer))
+          && listing.hasManifest(archive, base.point());
     }
   }
 
@@ -43,24 +43,24 @@ record Patrol(String fleet, Threads threads) {
         .sorted(Comparator.comparing(it -> it.archive().root() + "/"))
         .collect(groupingBy(it -> it.archive().store(), LinkedHashMap::new, toList()))
         .forEach((bucket, logs) ->
-            walk(new Stocktake(bucket, fleet, () -> threads.sleep(PAUSE)), logs, bundler));
+            walk(new BucketListing(bucket, fleet, () -> threads.sleep(PAUSE)), logs, bundler));
   }
 
-  private static void walk(Stocktake stocktake, List<Footprint> logs, @Nullable Bundler bundler) {
+  private static void walk(BucketListing listing, List<Footprint> logs, @Nullable Bundler bundler) {
     boolean lacksBundle =
         bundler != null
             && logs.stream().anyMatch(it -> it.pointer() != null)
-            && lacksBundle(stocktake, bundler);
+            && lacksBundle(listing, bundler);
     for (Footprint log : logs) {
-      if (lacksBundle || !log.isIn(stocktake)) {
+      if (lacksBundle || !log.isIn(listing)) {
         log.base().doubt();
       }
     }
   }
 
-  private static boolean lacksBundle(Stocktake stocktake, Bundler bundler) {
+  private static boolean lacksBundle(BucketListing listing, Bundler bundler) {
     List<Long> held = bundler.held();
-    Set<Long> stored = stocktake.bundlesOf(bundler.writer);
+    Set<Long> stored = listing.bundlesOf(bundler.writer);
     return held.stream().anyMatch(it -> !stored.contains(it) && bundler.isKept(it));
   }
 }

@@ -8,12 +8,12 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.BucketListing;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.SnapshotParts;
-import dev.flotilla.backup.archive.Stocktake;
 import dev.flotilla.backup.archive.TermHistory;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.runtime.Failure;
@@ -362,7 +362,8 @@ final class Uploader {
     List<IndexedPart> index = SnapshotParts.indexOf(newest, manifest);
     partChecks.damaged.retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
     return partChecks.damaged.isEmpty() && new SnapshotParts(archive).areAllThere(index)
-        ? new Base(newest, manifest.getBytes(), Stocktake.fingerprints(index), new AtomicBoolean())
+        ? new Base(
+            newest, manifest.getBytes(), BucketListing.fingerprints(index), new AtomicBoolean())
         : null;
   }
 

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.control.sequencer.Admission;
-import dev.flotilla.control.sequencer.DeliveryMarks;
+import dev.flotilla.control.sequencer.DeliveryWatermarks;
 import dev.flotilla.control.sequencer.Epoch;
 import dev.flotilla.protocol.OrderReceiver.Validity;
 import dev.flotilla.runtime.Futures;
@@ -32,14 +32,14 @@ public final class Expiries {
   private static final Duration PASS_PAUSE = Duration.ofSeconds(2);
 
   private final Epoch epoch;
-  private final DeliveryMarks checkpoints;
+  private final DeliveryWatermarks checkpoints;
   private final Admission admission;
   private final DatabaseCommands databases;
   private final BiConsumer<String, Database> onExpired;
 
   public Expiries(
       Epoch epoch,
-      DeliveryMarks checkpoints,
+      DeliveryWatermarks checkpoints,
       Admission admission,
       DatabaseCommands databases,
       BiConsumer<String, Database> onExpired) {

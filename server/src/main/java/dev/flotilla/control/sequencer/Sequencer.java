@@ -27,7 +27,7 @@ public final class Sequencer {
   private final Publisher publisher;
   private final StoreWriter writer;
   private final ShardFeeder shardFeeder;
-  private final DeliveryMarks checkpoints;
+  private final DeliveryWatermarks checkpoints;
   private final Watermark published;
 
   /** The last entry of each shard that has had one in this epoch. */
@@ -44,7 +44,7 @@ public final class Sequencer {
     this.publisher = new Publisher(epoch, this::onPublished);
     this.writer = new StoreWriter(epoch, publisher::onStored);
     this.shardFeeder = new ShardFeeder(epoch, observedCommits);
-    this.checkpoints = new DeliveryMarks(epoch, this);
+    this.checkpoints = new DeliveryWatermarks(epoch, this);
     this.published = new Watermark(log.published().getSequence());
     this.clockOriginMillis =
         log.last().equals(log.published())
@@ -122,7 +122,7 @@ public final class Sequencer {
     return clockOriginMillis + TimeUnit.NANOSECONDS.toMillis(epoch.nanoTime() - clockOriginNanos);
   }
 
-  public DeliveryMarks checkpoints() {
+  public DeliveryWatermarks checkpoints() {
     return checkpoints;
   }
 

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.flotilla.edge.http.HangUpCheck;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
@@ -337,7 +337,7 @@ final class Delivery extends SentQuery {
 
   private static boolean leavesWriteLock(Buffer answer) {
     WireReader fields = new WireReader().open(answer);
-    return fields.next(Answer.BATON_FIELD_NUMBER) && BatonMarks.in(fields.string()).holdsLock();
+    return fields.next(Answer.BATON_FIELD_NUMBER) && BatonFlags.in(fields.string()).holdsLock();
   }
 
   /** It goes on in a task, because that may call the host, which may be what has called this. */

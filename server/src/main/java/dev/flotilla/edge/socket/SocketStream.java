@@ -11,7 +11,7 @@ import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.EncodedResult;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -133,7 +133,7 @@ final class SocketStream {
   }
 
   boolean holdsLock() {
-    return BatonMarks.in(baton).holdsLock();
+    return BatonFlags.in(baton).holdsLock();
   }
 
   /** The database that gave its latest results. */
@@ -276,7 +276,7 @@ final class SocketStream {
     return KeysLeftOff.mayBeIn(requests)
         && !access.get().grant().getForeignKeysOff()
         && !access.get().grant().getReadOnly()
-        && !BatonMarks.carriesKeysOff(baton)
+        && !BatonFlags.carriesKeysOff(baton)
         && (requests.size() > MAX_READ_BYTES
             || KeysLeftOff.by(requests, Map.of(), /* inTransaction= */ false));
   }
@@ -299,7 +299,7 @@ final class SocketStream {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
-          hasLeftKeysOff |= leavesKeysOff && BatonMarks.carriesKeysOff(baton);
+          hasLeftKeysOff |= leavesKeysOff && BatonFlags.carriesKeysOff(baton);
           reportIfKeysOffLost();
           answeredBy = result.database();
           answeredBytes += result.answer().size();
@@ -322,7 +322,7 @@ final class SocketStream {
   private void onAnswered(List<Pending> pipeline, List<EncodedResult> results) {
     if (baton.isEmpty()) {
       lose("its host has closed it");
-    } else if (baton.equals(BatonMarks.UNUSED)) {
+    } else if (baton.equals(BatonFlags.UNUSED)) {
       baton = "";
     }
     for (int i = 0; i < pipeline.size(); i++) {

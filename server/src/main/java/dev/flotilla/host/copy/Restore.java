@@ -10,7 +10,7 @@ import dev.flotilla.host.leader.DatabaseGate.Reason;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.ObjectDirectory;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.host.state.MigrationHistory;
 import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitWriter;
@@ -74,7 +74,7 @@ final class Restore {
   private final long sequence;
   private final long deadlineNanos;
 
-  // The content's, with the pages that are changed to keep the marks of pushes.
+  // The content's, with the pages that are changed to keep the receipts of pushes.
   private int pageCount;
   private int pagesInUse;
   private Map<Integer, byte[]> patched = Map.of();
@@ -120,7 +120,7 @@ final class Restore {
         .thenCompose(_ -> compare(checkedRecord().getVolume()))
         .thenCompose(_ -> confirmAwaited())
         .thenCompose(_ -> standIn())
-        .thenCompose(_ -> keepPushMarks(sql, checkedRecord().getVolume()))
+        .thenCompose(_ -> keepPushReceipts(sql, checkedRecord().getVolume()))
         .thenCompose(_ -> confirmAwaited())
         .thenCompose(_ -> write(checkedRecord().getVolume()))
         // History that stayed held could block the account's writes, just after a large undo.
@@ -233,20 +233,20 @@ final class Restore {
     }
   }
 
-  private CompletableFuture<Void> keepPushMarks(RestoreSql sql, Volume volume) {
+  private CompletableFuture<Void> keepPushReceipts(RestoreSql sql, Volume volume) {
     RemoteFile current =
         RemoteFile.of(leader.state().volumes.reader(sequence, volume), volume.getHead());
     RemoteFile content = new RemoteFile(pageCount, this::awaitContent);
     long endNanos = context.loop().nanoTime() + MARKS_TIME.toNanos();
     BooleanSupplier isOverdue = () -> context.loop().nanoTime() - endNanos > 0;
     return leader
-        .readPages(() -> PushMarks.mayBeIn(current), this::checkedRecord)
+        .readPages(() -> PushReceipts.mayBeIn(current), this::checkedRecord)
         .thenCompose(hasMarks ->
             !hasMarks
                 ? completedFuture(null)
                 : sql.run(
                         request.getGrant().getAccount(),
-                        library -> new PushMarks(library, content, isOverdue).takeOver(current))
+                        library -> new PushReceipts(library, content, isOverdue).takeOver(current))
                     .thenAccept(patch -> patch.ifPresent(this::apply)));
   }
 
@@ -258,7 +258,7 @@ final class Restore {
         .toByteArray();
   }
 
-  private void apply(PushMarks.Patch patch) {
+  private void apply(PushReceipts.Patch patch) {
     patched = patch.pages();
     pageCount = patch.pageCount();
     pagesInUse = patch.pagesInUse();
@@ -343,7 +343,7 @@ final class Restore {
     leader.checkLeading();
     ObjectRecord record = leader.state().records.require(request.getRoute());
     Grants.checkWrite(request.getGrant(), record.getDatabase());
-    JobMarks.checkRoomForRestore(record);
+    MigrationHistory.checkRoomForRestore(record);
     boolean grows = pagesInUse > record.getVolume().getHead().getPagesInUse();
     leader.restrictions().checkWrite(record.getDatabase().getAccount(), grows);
     if (grows) {

@@ -15,7 +15,7 @@ import java.util.function.BooleanSupplier;
 /** The time and memory of one task that runs our own SQL on snapshots. For one thread. */
 final class ScratchBounds {
   /**
-   * For SQLite, and for the pages that it changes. That is room for the marks of some 200,000
+   * For SQLite, and for the pages that it changes. That is room for the receipts of some 200,000
    * replicas.
    */
   private static final long MAX_BYTES = 64 << 20;

@@ -12,7 +12,7 @@ import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.host.state.MigrationHistory;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitTime;
@@ -126,7 +126,7 @@ public final class Snapshots implements LeaderFeature {
       Revision revision = revisionFor(request, record);
       return hold(request.getRoute(), revision).toBuilder()
           .setGroup(record.getDatabase().getGroup())
-          .addAllJobs(JobMarks.at(record, revision))
+          .addAllJobs(MigrationHistory.at(record, revision))
           .build();
     });
   }

@@ -17,7 +17,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.sql.resource.OlderSqliteException;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.copy.UploadPart;
 import dev.flotilla.wire.host.ObjectRecord;
@@ -60,14 +60,14 @@ public final class Uploads implements LeaderFeature {
   private final NodeContext context;
   private final ShardLeader leader;
   private final ImportPace pace;
-  private final Supplier<WriterMark> writerMark;
+  private final Supplier<WriterVersion> writerVersion;
 
   /** By the sequence number of the database's create. */
   private final Map<Long, Upload> uploads = new HashMap<>();
 
-  public Uploads(NodeContext context, ShardLeader leader, Supplier<WriterMark> writerMark) {
+  public Uploads(NodeContext context, ShardLeader leader, Supplier<WriterVersion> writerVersion) {
 
-    this.writerMark = writerMark;
+    this.writerVersion = writerVersion;
     this.context = context;
     this.leader = leader;
     this.pace = new ImportPace(context.loop(), leader.replica()::backedUpThrough);
@@ -180,7 +180,7 @@ public final class Uploads implements LeaderFeature {
     Grants.checkSize(part.getPageCount(), record.getDatabase(), context.limits());
     checkArgument(part.getPages().size() >= Page.BYTES, "no first page");
     OlderSqliteException.refuseIfNewer(
-        part.getPages().substring(0, Header.END).toByteArray(), writerMark.get());
+        part.getPages().substring(0, Header.END).toByteArray(), writerVersion.get());
     var target = leader.state().volumes.reader(sequence, volume);
     FileCommit commit = new FileCommit(target, volume.getHead(), part.getPageCount()).asImport();
     Upload upload = new Upload(part.getUpload(), new FileWriter(context, leader, commit));

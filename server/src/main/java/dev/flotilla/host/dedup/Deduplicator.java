@@ -9,7 +9,7 @@ import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.host.state.MigrationHistory;
 import dev.flotilla.host.state.Receipts;
 import dev.flotilla.host.state.StoredAnswers;
 import dev.flotilla.object.DatabaseObject;
@@ -83,8 +83,8 @@ public final class Deduplicator implements LeaderFeature {
   }
 
   /**
-   * While a job's request waited, a restore may have brought its mark, or another leader may have
-   * told the job that the database is unchanged.
+   * While a job's request waited, a restore may have brought its migration record, or another
+   * leader may have told the job that the database is unchanged.
    */
   public void checkNotMigrated(QueryCall call) {
     JobVisit visit = call.job;
@@ -92,7 +92,7 @@ public final class Deduplicator implements LeaderFeature {
       return;
     }
     visit.checkTerm().run();
-    if (JobMarks.has(
+    if (MigrationHistory.has(
         leader.state().records.require(call.route), visit.job(), visit.incarnation())) {
       throw Code.CONFLICT.because("the database has had this job");
     }

@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.FoldSearch;
-import dev.flotilla.host.state.Stays;
+import dev.flotilla.host.state.HourlyUsage;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.Fold;
 import java.util.concurrent.CompletableFuture;
@@ -39,7 +39,8 @@ public final class Folding {
   }
 
   CompletableFuture<Void> runIfDue() {
-    if (deletesUntilDue > 0 || leader.state().summary().getFormat() < Stays.FORMAT_WITH_FOLDS) {
+    if (deletesUntilDue > 0
+        || leader.state().summary().getFormat() < HourlyUsage.FORMAT_WITH_FOLDS) {
       return completedFuture(null);
     }
     deletesUntilDue = 0;

@@ -6,7 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
-import dev.flotilla.pages.DateMarks;
+import dev.flotilla.pages.DateAnchors;
 import dev.flotilla.pages.History;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
@@ -29,10 +29,10 @@ final class HistorySweeper {
   private static final Duration REST = Duration.ofSeconds(10);
 
   /**
-   * A restart loses the time since the last date mark, and history then stays that much longer. An
-   * idle shard logs no more marks once its history has expired.
+   * A restart loses the time since the last date anchor, and history then stays that much longer.
+   * An idle shard logs no more anchors once its history has expired.
    */
-  private static final int MARKS_PER_PERIOD = 64;
+  private static final int ANCHORS_PER_PERIOD = 64;
 
   private final NodeContext context;
   private final Retention retention;
@@ -97,7 +97,7 @@ final class HistorySweeper {
         .thenCompose(periods -> {
           for (long period : periods.values()) {
             restMillis = Math.min(restMillis, period / SLACK_DIVISOR);
-            leader.dates().markIfDue(period / MARKS_PER_PERIOD);
+            leader.dates().anchorIfDue(period / ANCHORS_PER_PERIOD);
           }
           return newFloors(records, periods);
         })
@@ -111,13 +111,13 @@ final class HistorySweeper {
   /** A commit must be as old as the period by both the steady clock and the wall clocks. */
   private CompletableFuture<Map<Long, Revision>> newFloors(
       List<ObjectRecord> records, Map<Long, Long> periods) {
-    DateMarks marks = leader.dates().marks();
+    DateAnchors anchors = leader.dates().anchors();
     long now = leader.commitTime().earliestMillis();
-    return context.offload(() -> newFloors(records, periods, marks, now));
+    return context.offload(() -> newFloors(records, periods, anchors, now));
   }
 
   private Map<Long, Revision> newFloors(
-      List<ObjectRecord> records, Map<Long, Long> periods, DateMarks marks, long nowMillis) {
+      List<ObjectRecord> records, Map<Long, Long> periods, DateAnchors anchors, long nowMillis) {
     Map<Long, Revision> found = new HashMap<>();
     for (ObjectRecord record : records) {
       Long period = periods.get(record.getDatabase().getAccount());
@@ -125,7 +125,7 @@ final class HistorySweeper {
         continue;
       }
       Volume volume = record.getVolume();
-      long expired = Math.min(nowMillis - period, marks.dateOfAge(volume, period));
+      long expired = Math.min(nowMillis - period, anchors.dateOfAge(volume, period));
       History history = leader.state().volumes.history(sequenceOf(record), volume);
       if (history
           .at(expired - period / SLACK_DIVISOR)

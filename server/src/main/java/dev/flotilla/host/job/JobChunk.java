@@ -5,7 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.host.state.MigrationHistory;
 import dev.flotilla.job.JobRules;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.JobVisit;
@@ -16,7 +16,7 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.RenewMark;
+import dev.flotilla.wire.job.RenewMigration;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.job.TargetState;
 import java.time.Duration;
@@ -123,13 +123,13 @@ final class JobChunk {
     if (!needsRenewal(target)) {
       return completedFuture(inState(target, TargetState.DONE));
     }
-    RenewMark.Builder renewal =
-        RenewMark.newBuilder()
+    RenewMigration.Builder renewal =
+        RenewMigration.newBuilder()
             .setSequence(target.getRoute().getSequence())
             .setJob(job.getRef().getId())
             .setIncarnation(incarnation());
     return leader
-        .propose(DataCommand.newBuilder().setRenewMark(renewal))
+        .propose(DataCommand.newBuilder().setRenewMigration(renewal))
         .thenApply(_ -> doneIfMarked(target));
   }
 
@@ -141,14 +141,14 @@ final class JobChunk {
   }
 
   private boolean needsRenewal(JobTarget target) {
-    return JobMarks.needsRenewal(
+    return MigrationHistory.needsRenewal(
         TargetLookup.recordOf(leader, target.getRoute()), job.getRef().getId(), incarnation());
   }
 
   private CompletableFuture<JobTarget> unlessForgotten(
       JobTarget target, Function<JobTarget, CompletableFuture<JobTarget>> visit) {
     if (job.getIsSetBack()
-        && JobMarks.mayHaveForgotten(
+        && MigrationHistory.mayHaveForgotten(
             TargetLookup.recordOf(leader, target.getRoute()),
             job.getIncarnation(),
             job.getEarlierJobsList())) {
@@ -203,7 +203,7 @@ final class JobChunk {
   }
 
   private long incarnation() {
-    return leader.state().summary().getFormat() < JobMarks.LASTING_UNDO_LEVEL
+    return leader.state().summary().getFormat() < MigrationHistory.LASTING_UNDO_LEVEL
         ? 0
         : job.getIncarnation();
   }
@@ -211,7 +211,7 @@ final class JobChunk {
   /** Whether the database has had the job. It throws if this shard cannot tell now. */
   private boolean isApplied(Route route) {
     long id = job.getRef().getId();
-    if (JobMarks.has(TargetLookup.recordOf(leader, route), id, incarnation())) {
+    if (MigrationHistory.has(TargetLookup.recordOf(leader, route), id, incarnation())) {
       return true;
     }
     if (leader.awake(route.getSequence()).filter(it -> it.mayYetCommitJob(id)).isPresent()) {

@@ -160,7 +160,7 @@ public final class JobDesk {
           }
           List<JobRecord> earlier = log.jobs().ofAccount(account);
           throwIf(JobRules.refusalOfNew(wanted.getTerms(), earlier));
-          // Later migrations will displace the marks by which earlier ones are checked.
+          // Later migrations will displace the records by which earlier ones are checked.
           var _ = rechecks.start(log, earlier);
           if (drafts.keySet().stream().filter(it -> it.getAccount() == account).count()
               >= MAX_DRAFTS_OF_ACCOUNT) {
@@ -196,8 +196,8 @@ public final class JobDesk {
   }
 
   /**
-   * A keyed migration's id follows from its request. So its databases know a repeat by their marks,
-   * even if the ledger has lost the job.
+   * A keyed migration's id follows from its request. So its databases know a repeat by their
+   * history, even if the ledger has lost the job.
    */
   private JobRef refFor(JobLog log, NewJob wanted) {
     JobRef.Builder ref = wanted.getRef().toBuilder();

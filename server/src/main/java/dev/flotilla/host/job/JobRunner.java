@@ -63,8 +63,8 @@ public final class JobRunner {
   public void serve(Network network, LocalLeaders<ShardLeader> leaders) {
     network.serve(JobCalls.RUN, (_, job) -> run(leaders.of(job.getShard(), job.getEra()), job));
     network.serve(
-        JobCalls.MARKS,
-        (_, query) -> TargetLookup.marks(leaders.of(query.getShard(), query.getEra()), query));
+        JobCalls.MIGRATIONS,
+        (_, query) -> TargetLookup.migrations(leaders.of(query.getShard(), query.getEra()), query));
     network.serve(JobCalls.KEPT, (_, query) -> keeper.read(leaders.of(query.getShard()), query));
   }
 
@@ -77,7 +77,8 @@ public final class JobRunner {
         .thenCompose(_ -> new JobChunk(context, quarantine, queries, pace, leader, job).run())
         .whenComplete((_, _) -> busy.remove(lane))
         .thenCompose(outcomes -> keeper.keep(leader, job.getRef(), outcomes))
-        // A leader that was deposed unawares may lack a mark or a write that its successor has.
+        // A leader that was deposed unawares may lack a migration or a write that its successor
+        // has.
         .thenCompose(outcomes -> leader.confirmLeadership().thenApply(_ -> outcomes))
         .thenApply(outcomes -> {
           leader.checkLeading();

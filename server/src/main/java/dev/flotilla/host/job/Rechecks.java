@@ -20,7 +20,7 @@ import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.Marked;
-import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.MigrationsQuery;
 import dev.flotilla.wire.job.TargetState;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -180,10 +180,10 @@ final class Rechecks {
     return done;
   }
 
-  private static MarksQuery query(StoredJobs jobs, Check check) {
+  private static MigrationsQuery query(StoredJobs jobs, Check check) {
     JobRef ref = check.job;
-    MarksQuery.Builder query =
-        MarksQuery.newBuilder().setRef(ref).setIncarnation(check.incarnation);
+    MigrationsQuery.Builder query =
+        MigrationsQuery.newBuilder().setRef(ref).setIncarnation(check.incarnation);
     jobs.ofAccount(ref.getAccount()).stream()
         .takeWhile(it -> it.getRef().getId() != ref.getId())
         .forEach(it -> query.addLaterJobs(it.getRef().getId()));
@@ -192,7 +192,7 @@ final class Rechecks {
 
   /** Follows the databases that have moved since. */
   private CompletableFuture<List<JobTarget>> lostOf(
-      MarksQuery query, List<JobTarget> targets, int movesLeft) {
+      MigrationsQuery query, List<JobTarget> targets, int movesLeft) {
     if (targets.isEmpty()) {
       return completedFuture(List.of());
     }
@@ -215,10 +215,14 @@ final class Rechecks {
   }
 
   private CompletableFuture<List<JobTarget>> ask(
-      MarksQuery query, int shard, Collection<JobTarget> targets) {
-    MarksQuery.Builder asked = query.toBuilder().setShard(shard).addAllTargets(targets);
+      MigrationsQuery query, int shard, Collection<JobTarget> targets) {
+    MigrationsQuery.Builder asked = query.toBuilder().setShard(shard).addAllTargets(targets);
     return shards
-        .read(shard, JobCalls.MARKS, asked.setEra(shards.directory().era(shard)).build(), TIMEOUT)
+        .read(
+            shard,
+            JobCalls.MIGRATIONS,
+            asked.setEra(shards.directory().era(shard)).build(),
+            TIMEOUT)
         .thenCompose(
             answer -> catalog.locate(query.getRef().getAccount(), answer.getTargetsList()));
   }

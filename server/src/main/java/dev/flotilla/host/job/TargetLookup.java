@@ -1,7 +1,7 @@
 package dev.flotilla.host.job;
 
 import dev.flotilla.host.leader.ShardLeader;
-import dev.flotilla.host.state.JobMarks;
+import dev.flotilla.host.state.MigrationHistory;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Forwarding;
@@ -9,7 +9,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.job.JobTarget;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.MigrationsQuery;
 import dev.flotilla.wire.job.TargetState;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -18,8 +18,8 @@ import java.util.concurrent.CompletableFuture;
 final class TargetLookup {
   private TargetLookup() {}
 
-  /** See {@link dev.flotilla.job.JobCalls#MARKS}. */
-  static CompletableFuture<JobTargets> marks(ShardLeader leader, MarksQuery query) {
+  /** See {@link dev.flotilla.job.JobCalls#MIGRATIONS}. */
+  static CompletableFuture<JobTargets> migrations(ShardLeader leader, MigrationsQuery query) {
     Set<Long> later = Set.copyOf(query.getLaterJobsList());
     return leader.readLatest(() -> {
       JobTargets.Builder answer = JobTargets.newBuilder();
@@ -31,9 +31,9 @@ final class TargetLookup {
   }
 
   private static JobTarget recheck(
-      ShardLeader leader, JobTarget target, MarksQuery query, Set<Long> later) {
+      ShardLeader leader, JobTarget target, MigrationsQuery query, Set<Long> later) {
     try {
-      return JobMarks.hasEverHad(
+      return MigrationHistory.hasEverHad(
               recordOf(leader, target.getRoute()),
               query.getRef().getId(),
               query.getIncarnation(),

@@ -5,19 +5,19 @@ import static dev.flotilla.pages.VolumeState.isBehind;
 import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.CommitTime;
-import dev.flotilla.pages.DateMarks;
+import dev.flotilla.pages.DateAnchors;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.SetClockDoubts;
 import dev.flotilla.wire.host.SummaryOrBuilder;
-import dev.flotilla.wire.pages.DateMark;
+import dev.flotilla.wire.pages.DateAnchor;
 import dev.flotilla.wire.pages.Volume;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /**
- * Runs a shard's steady clock for one term, and logs {@link DateMarks}. The log shows how early a
+ * Runs a shard's steady clock for one term, and logs {@link DateAnchors}. The log shows how early a
  * commit may be dated before it has that commit, so no host has to remember what its clock did. It
  * also logs the shard's {@link ClockDoubts}, from the moment that its host has one.
  */
@@ -42,8 +42,8 @@ public final class DateLog implements LeaderFeature {
   private final long startNanos;
   private final long startMillis;
 
-  /** The last mark in the log, which may not be applied yet. */
-  private DateMark last;
+  /** The last anchor in the log, which may not be applied yet. */
+  private DateAnchor last;
 
   /** Those of earlier terms. Nobody is left to withdraw an open one, so it can only be closed. */
   private ClockDoubts earlierDoubts;
@@ -52,7 +52,7 @@ public final class DateLog implements LeaderFeature {
   private ClockDoubts loggedDoubts;
 
   /**
-   * {@code markedNanos} is when this replica applied the last mark, or else opened. Only the time
+   * {@code markedNanos} is when this replica applied the last anchor, or else opened. Only the time
    * since then is sure to have passed.
    */
   public DateLog(
@@ -68,32 +68,35 @@ public final class DateLog implements LeaderFeature {
     this.earlierDoubts = new ClockDoubts(summary.getClockDoubtsList());
     this.loggedDoubts = earlierDoubts;
     this.log = log;
-    this.last = applied().isEmpty() ? DateMark.getDefaultInstance() : applied().getLast();
+    this.last = applied().isEmpty() ? DateAnchor.getDefaultInstance() : applied().getLast();
     this.startNanos = markedNanos;
     this.startMillis = last.getSteadyMillis();
   }
 
-  /** The marks for every commit that has been applied, as of now. */
-  public DateMarks marks() {
-    return DateMarks.at(steadyMillis(), applied());
+  /** The anchors for every commit that has been applied, as of now. */
+  public DateAnchors anchors() {
+    return DateAnchors.at(steadyMillis(), applied());
   }
 
   /**
-   * Call it before a commit is logged. A date that is earlier than the marks allow would make the
+   * Call it before a commit is logged. A date that is earlier than the anchors allow would make the
    * commit seem old. A later one does no harm, so a jump ahead can wait for the sweep.
    */
   public void beforeLogging(CommitEntry commit) {
     if (!commit.hasMore() && isBehind(commit.timeMillis(), expectedDateMillis())) {
-      mark(commit.timeMillis());
+      anchor(commit.timeMillis());
     }
   }
 
-  /** Logs a mark if the clocks have jumped ahead, or if the last mark is as old as the interval. */
-  public void markIfDue(long intervalMillis) {
+  /**
+   * Logs an anchor if the clocks have jumped ahead, or if the last anchor is as old as the
+   * interval.
+   */
+  public void anchorIfDue(long intervalMillis) {
     long date = clock.now().latestMillis();
     if (steadyMillis() - last.getSteadyMillis() >= intervalMillis
         || isBehind(expectedDateMillis(), date)) {
-      mark(date);
+      anchor(date);
     }
   }
 
@@ -119,32 +122,34 @@ public final class DateLog implements LeaderFeature {
 
   /** The volume with what another shard must know of its dates. */
   public Volume sendWith(Volume volume) {
-    Volume marked = marks().sendWith(volume);
+    Volume marked = anchors().sendWith(volume);
     return summary.getFormat() < ClockDoubts.LEVEL ? marked : doubts().sendWith(marked);
   }
 
   /** Gives the volume to log next, for one that another shard has sent. */
   public Volume receive(Volume sent) {
-    mark(clock.now().latestMillis());
-    return DateMarks.receive(sent, last.getSteadyMillis());
+    anchor(clock.now().latestMillis());
+    return DateAnchors.receive(sent, last.getSteadyMillis());
   }
 
   private long expectedDateMillis() {
-    return steadyMillis() + DateMarks.offset(last);
+    return steadyMillis() + DateAnchors.offset(last);
   }
 
-  private void mark(long dateMillis) {
-    last = DateMarks.mark(steadyMillis(), dateMillis);
-    log.accept(DataCommand.newBuilder().setDateMark(last));
+  private void anchor(long dateMillis) {
+    last = DateAnchors.anchor(steadyMillis(), dateMillis);
+    log.accept(DataCommand.newBuilder().setDateAnchor(last));
   }
 
-  /** No two marks in the log share a steady time, so each is clearly before or after an arrival. */
+  /**
+   * No two anchors in the log share a steady time, so each is clearly before or after an arrival.
+   */
   private long steadyMillis() {
     long counted = startMillis + (loop.nanoTime() - startNanos) / 1_000_000;
     return Math.max(counted, last.getSteadyMillis() + 1);
   }
 
-  private List<DateMark> applied() {
-    return summary.getDateMarksList();
+  private List<DateAnchor> applied() {
+    return summary.getDateAnchorsList();
   }
 }

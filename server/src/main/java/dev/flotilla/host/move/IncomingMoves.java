@@ -146,7 +146,7 @@ public final class IncomingMoves implements LeaderFeature {
   }
 
   /** The ages of the database's commits go on by this shard's steady clock. */
-  private Parcel withOwnDateMarks(Parcel parcel) {
+  private Parcel withOwnDateAnchors(Parcel parcel) {
     if (!parcel.hasHandover()) {
       return parcel;
     }
@@ -284,7 +284,7 @@ public final class IncomingMoves implements LeaderFeature {
         pull();
         return;
       }
-      Parcel parcel = withOwnDateMarks(pulled.getParcel());
+      Parcel parcel = withOwnDateAnchors(pulled.getParcel());
       progress = parcel.getNext();
       // A successor that finds the last parcel in its log does not pull the streams again.
       stored =

@@ -137,7 +137,7 @@ public final class Leadership {
 
     snapshots = new Snapshots(context, leader, billing::countEgress);
     templates = new Templates(context, shards, leader);
-    uploads = new Uploads(context, leader, awake.writerMark);
+    uploads = new Uploads(context, leader, awake.writerVersion);
     restores = new Restores(context, shards, leader, snapshots);
     var reclaimer = new Reclaimer(context, leader, snapshots, services.retention(), load::onSwept);
     feeds = new CommitFeeds(loop, leader, billing);

@@ -11,8 +11,8 @@ import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.CopyUpdate;
 import dev.flotilla.wire.read.HeadStart;
-import dev.flotilla.wire.read.News;
 import io.micrometer.core.instrument.Counter;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +27,7 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
   /**
    * What a host's copies share.
    *
-   * @param crowd so many reads are worth a quick question
+   * @param crowd so many reads are worth a quick request
    */
   record Node(
       NodeContext context,
@@ -35,8 +35,8 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
       ReadHost host,
       LongSupplier contentIds,
       IntSupplier allowedPages,
-      Counter questions,
-      QuickQuestions quickQuestions,
+      Counter requests,
+      QuickReadIndex quickReadIndex,
       int crowd) {}
 
   final Node node;
@@ -48,7 +48,7 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
 
   private final CopyPages pages;
 
-  // They are null until the first news.
+  // They are null until the first update.
   private @Nullable CopyUsage usage;
   private CopyView.@Nullable Content content;
 
@@ -92,9 +92,9 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
     return usage == null ? completedFuture(null) : usage.report();
   }
 
-  /** The news that the pages are those of. */
-  final News news() {
-    return pages.news();
+  /** The update that the pages are those of. */
+  final CopyUpdate update() {
+    return pages.update();
   }
 
   /** Notes a read from {@code edge}, unless the leader is sure to be sent it and to count it. */
@@ -104,42 +104,42 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
     }
   }
 
-  final void update(News news, HiddenPages hidden) {
-    update(news, hidden, List.of());
+  final void apply(CopyUpdate update, HiddenPages hidden) {
+    apply(update, hidden, List.of());
   }
 
-  private void update(News news, HiddenPages hidden, List<ByteString> firstPages) {
-    News last = pages.news();
-    boolean isSameLineage = news.getLineage() == last.getLineage();
-    if (content == null || !isSameLineage || news.getSchema() != last.getSchema()) {
+  private void apply(CopyUpdate update, HiddenPages hidden, List<ByteString> firstPages) {
+    CopyUpdate last = pages.update();
+    boolean isSameLineage = update.getLineage() == last.getLineage();
+    if (content == null || !isSameLineage || update.getSchema() != last.getSchema()) {
       content = new CopyView.Content(node.contentIds.getAsLong(), new SchemaMemo(), hidden);
       node.shards
           .directory()
           .placement(route.getShard())
           .thenAccept(it -> members = it.getMembersList());
-    } else if (news.getVersion() != last.getVersion() || !hidden.equals(content.hidden)) {
+    } else if (update.getVersion() != last.getVersion() || !hidden.equals(content.hidden)) {
       // A new id empties SQLite's cache, which may have a page that is now hidden.
       content = new CopyView.Content(node.contentIds.getAsLong(), content.schema, hidden);
     }
     if (usage == null) {
-      usage = new CopyUsage(node.shards, news.getDatabase());
+      usage = new CopyUsage(node.shards, update.getDatabase());
     }
-    usage.activity.setExcess(news.getExcess());
-    pages.update(news, firstPages);
+    usage.activity.setExcess(update.getExcess());
+    pages.apply(update, firstPages);
     publish();
   }
 
-  /** Call it before any other news. */
+  /** Call it before any other update. */
   final void begin(HeadStart start) {
     keep();
-    update(start.getNews(), HiddenPages.NONE, start.getPagesList());
+    apply(start.getUpdate(), HiddenPages.NONE, start.getPagesList());
   }
 
   final void fetchMissedPages() {
     pages.fetchIfWanted();
   }
 
-  /** No read runs here until the next news. */
+  /** No read runs here until the next update. */
   final void hide() {
     view = null;
   }

@@ -10,8 +10,8 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.read.CopyUpdate;
 import dev.flotilla.wire.read.Fetch;
-import dev.flotilla.wire.read.News;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -54,7 +54,7 @@ final class CopyPages {
 
   private final AtomicInteger wantedCount = new AtomicInteger();
   private PageTree tree = PageTree.EMPTY;
-  private News news = News.getDefaultInstance();
+  private CopyUpdate update = CopyUpdate.getDefaultInstance();
   private long startedNanos;
 
   /**
@@ -81,9 +81,9 @@ final class CopyPages {
     return tree;
   }
 
-  /** The news that the pages are those of. */
-  News news() {
-    return news;
+  /** The update that the pages are those of. */
+  CopyUpdate update() {
+    return update;
   }
 
   /** For any thread. */
@@ -94,12 +94,14 @@ final class CopyPages {
     }
   }
 
-  /** The news may repeat commits. If it leaves some out, the pages cannot be brought up to date. */
-  void update(News next, List<ByteString> firstPages) {
-    long missed = next.getVersion() - news.getVersion();
+  /**
+   * The update may repeat commits. If it leaves some out, the pages cannot be brought up to date.
+   */
+  void apply(CopyUpdate next, List<ByteString> firstPages) {
+    long missed = next.getVersion() - update.getVersion();
     int count = next.getCommitsCount();
-    boolean follows = next.getLineage() == news.getLineage() && missed >= 0 && missed <= count;
-    news = next;
+    boolean follows = next.getLineage() == update.getLineage() && missed >= 0 && missed <= count;
+    update = next;
     if (!follows || next.getStartsOver() || hasWrongPages()) {
       startOver();
     } else {
@@ -127,7 +129,7 @@ final class CopyPages {
     tree = PageTree.EMPTY;
     sinceFetch = null;
     startedNanos = loop.nanoTime();
-    for (int first = 1; first <= Math.min(eagerPages, news.getPageCount()); first += RUN_PAGES) {
+    for (int first = 1; first <= Math.min(eagerPages, update.getPageCount()); first += RUN_PAGES) {
       want(first);
     }
   }
@@ -149,12 +151,12 @@ final class CopyPages {
     Fetch.Builder fetch =
         Fetch.newBuilder()
             .setRoute(route)
-            .setLineage(news.getLineage())
-            .setVersion(news.getVersion());
+            .setLineage(update.getLineage())
+            .setVersion(update.getVersion());
     for (Integer first;
         fetch.getRunsCount() < RUNS_PER_FETCH && (first = wantedRuns.pollFirst()) != null; ) {
       wantedCount.decrementAndGet();
-      int count = Math.min(RUN_PAGES, news.getPageCount() + 1 - first);
+      int count = Math.min(RUN_PAGES, update.getPageCount() + 1 - first);
       if (IntStream.range(first, first + count).anyMatch(number -> tree.get(number) == null)) {
         fetch.addRunsBuilder().setFirst(first).setCount(count);
       }

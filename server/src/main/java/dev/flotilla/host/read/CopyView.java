@@ -9,7 +9,7 @@ import dev.flotilla.pages.Page;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.SchemaMemo;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.CopyUpdate;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +31,7 @@ final class CopyView implements DatabaseView {
     }
   }
 
-  private final News news;
+  private final CopyUpdate update;
   private final PageTree tree;
   private final Content content;
   private final CopyPages pages;
@@ -40,7 +40,7 @@ final class CopyView implements DatabaseView {
 
   /** It takes the pages as they are now, so call it on the loop. */
   CopyView(CopyPages pages, Content content, CopyUsage usage, List<String> members) {
-    this.news = pages.news();
+    this.update = pages.update();
     this.tree = pages.tree();
     this.content = content;
     this.pages = pages;
@@ -50,17 +50,17 @@ final class CopyView implements DatabaseView {
 
   @Override
   public Database record() {
-    return news.getDatabase();
+    return update.getDatabase();
   }
 
   @Override
   public long version() {
-    return news.getVersion();
+    return update.getVersion();
   }
 
   @Override
   public int pageCount() {
-    return news.getPageCount();
+    return update.getPageCount();
   }
 
   @Override

@@ -6,22 +6,22 @@ import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.read.News;
-import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.CopyUpdate;
+import dev.flotilla.wire.read.ReadIndexRequest;
 import java.time.Duration;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's notes on one database that is hot, or may be. */
 final class HotDatabase {
-  /** The notes outlast a pause in the load, and a stray copy's next question. */
+  /** The notes outlast a pause in the load, and a stray copy's next request. */
   private static final int COOL_WINDOWS = 15;
 
   /**
    * All the copies together ask no more often than this. They would otherwise use up whatever time
    * the leader has left, and its writes and its other databases would wait.
    */
-  private static final int MICROS_PER_QUESTION = 200;
+  private static final int MICROS_PER_REQUEST = 200;
 
   /** Reads that had queued up come all at once, and would seem a huge rate in a shorter window. */
   private static final long LEAST_WINDOW_NANOS = Duration.ofMillis(15).toNanos();
@@ -36,7 +36,7 @@ final class HotDatabase {
   private Loop.Timer windowEnd;
 
   /** Null until a copy has asked, so that a database which is only written keeps none. */
-  private @Nullable NewsDesk newsDesk;
+  private @Nullable CopyUpdates updates;
 
   /** Set once it has moved, and its record has left this shard. */
   @Nullable Route movedTo;
@@ -62,8 +62,8 @@ final class HotDatabase {
   }
 
   void onCommit(CommitEntry commit) {
-    if (newsDesk != null) {
-      newsDesk.onCommit(commit);
+    if (updates != null) {
+      updates.onCommit(commit);
     }
   }
 
@@ -94,14 +94,14 @@ final class HotDatabase {
     }
   }
 
-  News newsFor(Question question, DatabaseView view, long lineage) {
+  CopyUpdate newsFor(ReadIndexRequest request, DatabaseView view, long lineage) {
     coolWindows = 0;
-    if (newsDesk == null) {
-      newsDesk = new NewsDesk(lineage);
+    if (updates == null) {
+      updates = new CopyUpdates(lineage);
     }
-    return newsDesk
-        .since(question.getLineage(), question.getVersion(), view)
-        .setPauseMicros(MICROS_PER_QUESTION * planner.copies())
+    return updates
+        .since(request.getLineage(), request.getVersion(), view)
+        .setPauseMicros(MICROS_PER_REQUEST * planner.copies())
         .build();
   }
 }

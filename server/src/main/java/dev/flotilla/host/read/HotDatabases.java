@@ -30,12 +30,12 @@ import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.raft.LeaderAck;
+import dev.flotilla.wire.read.CopyUpdate;
 import dev.flotilla.wire.read.Fetch;
 import dev.flotilla.wire.read.HeadStart;
-import dev.flotilla.wire.read.News;
-import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.QuickNews;
-import dev.flotilla.wire.read.QuickQuestion;
+import dev.flotilla.wire.read.QuickReadIndexReply;
+import dev.flotilla.wire.read.QuickReadIndexRequest;
+import dev.flotilla.wire.read.ReadIndexRequest;
 import dev.flotilla.wire.read.ReadReport;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -65,7 +65,7 @@ public final class HotDatabases implements CommitObserver {
   /** By sequence number. */
   private final LongObjectMap<HotDatabase> hot = new LongObjectHashMap<>();
 
-  /** See {@link News}. It is drawn when it is first needed. */
+  /** See {@link CopyUpdate}. It is drawn when it is first needed. */
   private long lineage;
 
   public HotDatabases(NodeContext context, ShardLeader leader, int hotPerSecond) {
@@ -139,33 +139,33 @@ public final class HotDatabases implements CommitObserver {
             database.heat.byCopy.nodes(), copy -> (long) Math.ceil(database.heat.byCopy.of(copy)));
   }
 
-  public CompletableFuture<News> answer(String copy, Question question) {
+  public CompletableFuture<CopyUpdate> answer(String copy, ReadIndexRequest request) {
     checkNear(copy);
-    Route route = question.getRoute();
+    Route route = request.getRoute();
     CompletableFuture<DatabaseObject> confirmed =
-        leader.replica().isConfirmedBy(copy, question.getLeaderAck())
+        leader.replica().isConfirmedBy(copy, request.getLeaderAck())
             ? completedFuture(leader.openObject(route))
             : confirm(route);
-    return confirmed.thenApply(object -> watch(route).newsFor(question, object.view(), lineage()));
+    return confirmed.thenApply(object -> watch(route).newsFor(request, object.view(), lineage()));
   }
 
-  QuickNews answerQuickly(String copy, QuickQuestion asked) {
+  QuickReadIndexReply answerQuickly(String copy, QuickReadIndexRequest asked) {
     checkNear(copy);
     LeaderAck needed =
         leader
             .replica()
             .neededFrom(asked.getWitness())
             .orElseThrow(() -> Code.UNAVAILABLE.because("that witness makes no quorum"));
-    Question question = asked.getQuestion();
-    DatabaseView view = leader.openObject(question.getRoute()).view();
-    return QuickNews.newBuilder()
-        .setNews(watch(question.getRoute()).newsFor(question, view, lineage()))
+    ReadIndexRequest request = asked.getRequest();
+    DatabaseView view = leader.openObject(request.getRoute()).view();
+    return QuickReadIndexReply.newBuilder()
+        .setUpdate(watch(request.getRoute()).newsFor(request, view, lineage()))
         .setNeeded(needed)
         .build();
   }
 
   /**
-   * A new copy would otherwise leave its reads to the leader until a question and a fetch had been
+   * A new copy would otherwise leave its reads to the leader until a request and a fetch had been
    * answered, and a leader in a surge is slow to answer.
    */
   private void sendHeadStart(String host, Route route) {
@@ -177,7 +177,8 @@ public final class HotDatabases implements CommitObserver {
     }
     HeadStart.Builder start =
         HeadStart.newBuilder()
-            .setNews(watch(route).newsFor(Question.getDefaultInstance(), view, lineage()));
+            .setUpdate(
+                watch(route).newsFor(ReadIndexRequest.getDefaultInstance(), view, lineage()));
     byte[] page = new byte[Page.BYTES];
     while (start.getPagesCount() < Math.min(view.pageCount(), HEAD_START_PAGES)
         && view.copyPage(start.getPagesCount() + 1, MemorySegment.ofArray(page), 0)) {
@@ -251,7 +252,7 @@ public final class HotDatabases implements CommitObserver {
     return volume;
   }
 
-  /** See {@link News}. */
+  /** See {@link CopyUpdate}. */
   public long lineage() {
     while (lineage == 0) {
       lineage = context.random().nextLong();

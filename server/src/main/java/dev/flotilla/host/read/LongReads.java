@@ -64,7 +64,7 @@ final class LongReads {
    * Gives the session that has the answer, which the caller must release; or else null. It is null
    * too once another read has tried to load the schema that this one needs.
    */
-  CompletableFuture<@Nullable ViewSession> run(QueryCall call, DatabaseView view) {
+  CompletableFuture<@Nullable SnapshotSession> run(QueryCall call, DatabaseView view) {
     context.loop().checkOwner();
     SchemaMemo schema = view.schema();
     boolean loads = !schema.isKnown();
@@ -84,9 +84,9 @@ final class LongReads {
   }
 
   private final class Read {
-    private final CompletableFuture<@Nullable ViewSession> result = new CompletableFuture<>();
+    private final CompletableFuture<@Nullable SnapshotSession> result = new CompletableFuture<>();
     private final CompletableFuture<Void> worked = new CompletableFuture<>();
-    private final ViewSession session = new ViewSession(context, sessions);
+    private final SnapshotSession session = new SnapshotSession(context, sessions);
     private final DatabaseView view;
     private final ReadBarriers.Read again;
 
@@ -104,7 +104,7 @@ final class LongReads {
       this.requests = call.requests.share();
     }
 
-    CompletableFuture<@Nullable ViewSession> start() {
+    CompletableFuture<@Nullable SnapshotSession> start() {
       Loop loop = context.loop();
       Duration limit =
           Comparators.min(LIMIT, Duration.ofMillis(host.usageGate().requestMillis(view.record())));
@@ -125,7 +125,7 @@ final class LongReads {
     private boolean work(long deadlineNanos) {
       try (TurnRunners.Pace pace = workers.pace()) {
         return session.run(view, requests, grant, pace, /* brief= */ false, deadlineNanos)
-                == ViewSession.Outcome.ANSWERED
+                == SnapshotSession.Outcome.ANSWERED
             && context.loop().nanoTime() - deadlineNanos < 0;
       }
     }

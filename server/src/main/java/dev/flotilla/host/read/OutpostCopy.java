@@ -50,9 +50,9 @@ final class OutpostCopy extends Copy {
   Moment take(Notice next) {
     if (next.getNumber() > notice.getNumber()) {
       keep();
-      notice = next.toBuilder().clearNews().build();
-      update(
-          next.getNews(),
+      notice = next.toBuilder().clearUpdate().build();
+      apply(
+          next.getUpdate(),
           new HiddenPages(next.getHidesAll(), Set.copyOf(next.getHiddenPagesList())));
       announced.raise(next.getAnnounced());
     }

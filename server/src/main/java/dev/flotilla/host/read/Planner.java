@@ -24,11 +24,15 @@ import java.util.stream.Stream;
 
 /**
  * Chooses the hosts that serve one database's reads, and tells its edges. Each host costs the
- * leader questions, so a database gets only as many as its load fills. They are all in the leader's
- * region. That keeps a pinned database's pages there, and a copy farther away would be no quicker.
+ * leader read-index requests, so a database gets only as many as its load fills. They are all in
+ * the leader's region. That keeps a pinned database's pages there, and a copy farther away would be
+ * no quicker.
  */
 final class Planner {
-  /** With more hosts than this, the leader has enough to do with its own edge and the questions. */
+  /**
+   * With more hosts than this, the leader has enough to do with its own edge and the copies'
+   * requests.
+   */
   private static final int FEW_HOSTS = 3;
 
   private static final int MAX_HOSTS = 32;
@@ -124,8 +128,8 @@ final class Planner {
   }
 
   /**
-   * A copy with few reads asks a question for each, which costs the leader as much as the read
-   * would. So the reads of all other edges go to no more hosts than they fill.
+   * A copy with few reads sends the leader a request for each, which costs the leader as much as
+   * the read would. So the reads of all other edges go to no more hosts than they fill.
    */
   private void choose(double load) {
     double allReads = heat.byEdge.sum();

@@ -54,7 +54,7 @@ final class ReadCopies {
       ReadHost host,
       LongSupplier contentIds,
       long memoryBytes,
-      QuickQuestions quickQuestions,
+      QuickReadIndex quickReadIndex,
       int hotPerSecond) {
     MeterRegistry metrics = context.metrics();
     this.loop = context.loop();
@@ -66,7 +66,7 @@ final class ReadCopies {
             contentIds,
             () -> Math.clamp(memoryBytes / Page.BYTES / Math.max(1, copies.size()), 1, 1 << 30),
             metrics.counter("flotilla.reads.questions"),
-            quickQuestions,
+            quickReadIndex,
             Math.max(2, hotPerSecond / CROWDS_PER_SECOND));
     metrics.gauge("flotilla.reads.copies", copies, Map::size);
     metrics.gauge("flotilla.reads.outposts", this, it -> it.outposts);
@@ -87,7 +87,7 @@ final class ReadCopies {
 
   /** A copy that exists ignores it, since its confirmed reads must not meet an older version. */
   void begin(HeadStart start) {
-    Route route = start.getNews().getDatabase().getRoute();
+    Route route = start.getUpdate().getDatabase().getRoute();
     if (!copies.containsKey(route) && copies.size() < MAX_COPIES) {
       add(new ReadCopy(node, route)).begin(start);
     }
@@ -95,14 +95,14 @@ final class ReadCopies {
 
   /** See {@link ReadCalls#NOTIFY}. */
   Moment take(Notice notice) {
-    Route route = notice.getNews().getDatabase().getRoute();
+    Route route = notice.getUpdate().getDatabase().getRoute();
     OutpostCopy copy = partIn(route, notice.getOutpost());
     if (copy != null) {
       return copy.take(notice);
     }
     withdraw(route);
     return copies.get(route) instanceof OutpostCopy
-            || hasRoomForOutpost(notice.getNews().getDatabase().getAccount())
+            || hasRoomForOutpost(notice.getUpdate().getDatabase().getAccount())
         ? add(new OutpostCopy(node, route, notice.getOutpost())).take(notice)
         : Moment.getDefaultInstance();
   }
@@ -134,7 +134,7 @@ final class ReadCopies {
     List<Copy> parts = copies.values().stream().filter(OutpostCopy.class::isInstance).toList();
     return copies.size() < MAX_COPIES
         && parts.size() < MAX_OUTPOSTS
-        && parts.stream().filter(it -> it.news().getDatabase().getAccount() == account).count()
+        && parts.stream().filter(it -> it.update().getDatabase().getAccount() == account).count()
             < MAX_OUTPOSTS_OF_ACCOUNT;
   }
 

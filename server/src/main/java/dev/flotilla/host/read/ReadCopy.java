@@ -5,8 +5,8 @@ import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.catalog.Route;
-import dev.flotilla.wire.read.News;
-import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.CopyUpdate;
+import dev.flotilla.wire.read.ReadIndexRequest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,11 +16,11 @@ import java.util.function.Consumer;
 
 /**
  * One hot database on a host that does not lead it. It trusts nothing that it holds: reads wait for
- * the answer to any question that left after they came. One plain question is under way at a time.
- * A crowd of reads does not wait for that, and gets one of the {@link QuickQuestions}. It belongs
+ * the answer to any read-index request that left after they came. One plain request is under way at
+ * a time. A crowd of reads does not wait for that, and asks by {@link QuickReadIndex}. It belongs
  * to the loop.
  *
- * <p>While it is new, and after a plain question fails, it turns reads away and asks on its own.
+ * <p>While it is new, and after a plain request fails, it turns reads away and asks on its own.
  */
 final class ReadCopy extends Copy {
   /** Reads are better off looking for a new leader by themselves. */
@@ -34,26 +34,26 @@ final class ReadCopy extends Copy {
   /** Each answer repeats the commits of those that were under way when it was asked for. */
   private static final int MAX_QUICK = 2;
 
-  /** Questions are numbered, and this waits for one from {@code firstQuestion} on. */
-  private record Waiter(long firstQuestion, Consumer<Boolean> next) {}
+  /** Requests are numbered, and this waits for one from {@code firstRequest} on. */
+  private record Waiter(long firstRequest, Consumer<Boolean> next) {}
 
   private final Deque<Waiter> waiting = new ArrayDeque<>();
   private long lastAsked;
   private long lastAnswered;
-  private int readsSinceQuestion;
+  private int readsSinceRequest;
 
-  /** Some reads may have no question under way. */
-  private boolean needsQuestion;
+  /** Some reads may have no request under way. */
+  private boolean needsRequest;
 
   private boolean isAskingPlainly;
   private int quickUnderWay;
 
-  /** A quick question has failed, so plain ones have to do until then. */
+  /** A quick request has failed, so plain ones have to do until then. */
   private long noQuickUntilNanos;
 
   private long askedNanos;
 
-  /** How long after the last question the next may leave. */
+  /** How long after the last request the next may leave. */
   private long pauseNanos;
 
   private boolean isPausing;
@@ -67,7 +67,7 @@ final class ReadCopy extends Copy {
   @Override
   void count(String edge) {
     super.count(edge);
-    readsSinceQuestion += latest() == null ? 0 : 1;
+    readsSinceRequest += latest() == null ? 0 : 1;
   }
 
   @Override
@@ -76,7 +76,7 @@ final class ReadCopy extends Copy {
     if (latest() == null) {
       next.accept(false);
     } else {
-      needsQuestion = true;
+      needsRequest = true;
       waiting.add(new Waiter(lastAsked + 1, next));
     }
     askWhenDue();
@@ -84,7 +84,7 @@ final class ReadCopy extends Copy {
 
   private void askWhenDue() {
     boolean isQuick =
-        readsSinceQuestion >= node.crowd()
+        readsSinceRequest >= node.crowd()
             && quickUnderWay < MAX_QUICK
             && loop.nanoTime() - noQuickUntilNanos >= 0;
     if (isPausing || (isAskingPlainly && !isQuick)) {
@@ -109,71 +109,71 @@ final class ReadCopy extends Copy {
   }
 
   private void askIfNeeded() {
-    if (!waiting.isEmpty() && needsQuestion) {
+    if (!waiting.isEmpty() && needsRequest) {
       askWhenDue();
     }
   }
 
   private void ask(boolean isQuick) {
     long number = ++lastAsked;
-    needsQuestion = false;
+    needsRequest = false;
     askedNanos = loop.nanoTime();
-    readsSinceQuestion = 0;
+    readsSinceRequest = 0;
     int shard = route.getShard();
     String leader = node.shards().lastLeader(shard);
-    Question.Builder question =
-        Question.newBuilder()
+    ReadIndexRequest.Builder request =
+        ReadIndexRequest.newBuilder()
             .setRoute(route)
             .setEra(era)
-            .setLineage(news().getLineage())
-            .setVersion(news().getVersion());
-    node.questions().increment();
+            .setLineage(update().getLineage())
+            .setVersion(update().getVersion());
+    node.requests().increment();
     if (isQuick) {
-      askQuickly(number, leader, question.build());
+      askQuickly(number, leader, request.build());
     } else {
-      askPlainly(number, question.setLeaderAck(node.host().leaderAck(shard, leader)).build());
+      askPlainly(number, request.setLeaderAck(node.host().leaderAck(shard, leader)).build());
     }
   }
 
-  private void askPlainly(long number, Question question) {
+  private void askPlainly(long number, ReadIndexRequest request) {
     isAskingPlainly = true;
     Futures.on(
         loop,
-        node.shards().read(route.getShard(), ReadCalls.ASK, question, TIMEOUT, GRACE),
-        news -> {
+        node.shards().read(route.getShard(), ReadCalls.ASK, request, TIMEOUT, GRACE),
+        update -> {
           isAskingPlainly = false;
-          onNews(number, news);
+          onUpdate(number, update);
         },
         _ -> onFailure());
   }
 
-  private void askQuickly(long number, String leader, Question question) {
+  private void askQuickly(long number, String leader, ReadIndexRequest request) {
     quickUnderWay++;
     Futures.on(
         loop,
-        node.quickQuestions().ask(leader, members(), question),
-        news -> {
+        node.quickReadIndex().ask(leader, members(), request),
+        update -> {
           quickUnderWay--;
-          onNews(number, news);
+          onUpdate(number, update);
         },
         _ -> {
           quickUnderWay--;
           noQuickUntilNanos = loop.nanoTime() + RETRY_NANOS;
-          needsQuestion = true;
+          needsRequest = true;
           askIfNeeded();
         });
   }
 
-  private void onNews(long number, News news) {
+  private void onUpdate(long number, CopyUpdate update) {
     if (number > lastAnswered) {
       lastAnswered = number;
-      if (!isOvertaken(news)) {
-        update(news, HiddenPages.NONE);
+      if (!isOvertaken(update)) {
+        apply(update, HiddenPages.NONE);
       }
-      pauseNanos = MICROSECONDS.toNanos(news.getPauseMicros());
+      pauseNanos = MICROSECONDS.toNanos(update.getPauseMicros());
     }
     List<Waiter> confirmed = new ArrayList<>();
-    while (!waiting.isEmpty() && waiting.getFirst().firstQuestion <= lastAnswered) {
+    while (!waiting.isEmpty() && waiting.getFirst().firstRequest <= lastAnswered) {
       confirmed.add(waiting.removeFirst());
     }
     askIfNeeded();
@@ -181,17 +181,19 @@ final class ReadCopy extends Copy {
   }
 
   /**
-   * The leader may answer a quick question before an earlier plain one. What the copy has is then
-   * later than this news, and so does for its reads. Going back would cost the copy all its pages.
+   * The leader may answer a quick request before an earlier plain one. What the copy has is then
+   * later than this update, and so does for its reads. Going back would cost the copy all its
+   * pages.
    */
-  private boolean isOvertaken(News news) {
-    return news.getLineage() == news().getLineage() && news.getVersion() < news().getVersion();
+  private boolean isOvertaken(CopyUpdate update) {
+    return update.getLineage() == update().getLineage()
+        && update.getVersion() < update().getVersion();
   }
 
   private void onFailure() {
     List<Waiter> failed = List.copyOf(waiting);
     waiting.clear();
-    readsSinceQuestion = 0;
+    readsSinceRequest = 0;
     lastAnswered = lastAsked;
     isAskingPlainly = false;
     hide();

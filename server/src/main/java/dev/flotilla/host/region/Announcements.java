@@ -60,9 +60,9 @@ final class Announcements {
     }
   }
 
-  /** Completes a notice that has its news. */
+  /** Completes a notice that has its update. */
   void describe(Notice.Builder notice) {
-    while (!unstored.isEmpty() && unstored.getFirst().version <= notice.getNews().getVersion()) {
+    while (!unstored.isEmpty() && unstored.getFirst().version <= notice.getUpdate().getVersion()) {
       Unstored stored = unstored.removeFirst();
       hidingAll -= stored.hidesAll ? 1 : 0;
       stored.pages.forEach(hiddenPages::remove);

@@ -3,7 +3,7 @@ package dev.flotilla.host.region;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.host.read.NewsDesk;
+import dev.flotilla.host.read.CopyUpdates;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
@@ -39,7 +39,7 @@ final class FarDatabase implements Outpost.Listener {
   private final RegionTerm term;
   private final NodeContext context;
   private final Route route;
-  private final NewsDesk newsDesk;
+  private final CopyUpdates updates;
   private final OutpostHosts hosts;
   private final Announcements announcements = new Announcements();
 
@@ -59,7 +59,7 @@ final class FarDatabase implements Outpost.Listener {
     this.context = term.context();
     this.route = route;
     this.demand = new RegionDemand(context.loop());
-    this.newsDesk = new NewsDesk(term.lineage().getAsLong());
+    this.updates = new CopyUpdates(term.lineage().getAsLong());
     this.hosts = new OutpostHosts(route.getId());
     this.restsUntilNanos = context.loop().nanoTime();
     this.notifiedNanos = restsUntilNanos;
@@ -103,7 +103,7 @@ final class FarDatabase implements Outpost.Listener {
 
   void onCommit(CommitEntry commit) {
     if (!outposts.isEmpty()) {
-      newsDesk.onCommit(commit);
+      updates.onCommit(commit);
       onNoticeDue();
     }
   }
@@ -195,8 +195,8 @@ final class FarDatabase implements Outpost.Listener {
         Notice.newBuilder()
             .setNumber(last.getNumber() + 1)
             .setEra(term.era())
-            .setNews(
-                newsDesk.since(last.getNews().getLineage(), last.getNews().getVersion(), view));
+            .setUpdate(
+                updates.since(last.getUpdate().getLineage(), last.getUpdate().getVersion(), view));
     announcements.describe(notice);
     last = notice.build();
     outposts.values().forEach(outpost -> outpost.send(last));

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * What a shard's databases with read regions share, for one term of its leader.
  *
  * @param openObject throws if a read of the database would now be held back or refused
- * @param lineage see {@link dev.flotilla.wire.read.News}
+ * @param lineage see {@link dev.flotilla.wire.read.CopyUpdate}
  */
 public record RegionTerm(
     NodeContext context,

@@ -29,7 +29,7 @@ record CheckpointState(ShardState state) {
     Checkpoint.Builder made =
         wanted.toBuilder()
             .setRevision(volume.getHead())
-            .addAllJobs(JobMarks.at(record, volume.getHead().getVersion()));
+            .addAllJobs(MigrationHistory.at(record, volume.getHead().getVersion()));
     store(index, record, volume.toBuilder().addCheckpoints(made).build(), batch);
   }
 

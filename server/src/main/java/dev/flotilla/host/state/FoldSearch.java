@@ -15,8 +15,8 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 
 /**
- * One pass over a data shard's ended {@link Stays}, in steps, for the deleted databases that are
- * not among their account's latest.
+ * One pass over a data shard's ended stays in {@link HourlyUsage}, in steps, for the deleted
+ * databases that are not among their account's latest.
  *
  * <p>A database that has moved is passed over. Its stays in other shards would otherwise be listed
  * as if they were all of it.
@@ -24,7 +24,7 @@ import java.util.Queue;
 public final class FoldSearch {
   private static final int KEYS_PER_STEP = 2_048;
 
-  /** Replicas apply this many stays and marks in about a millisecond. */
+  /** Replicas apply this many stays and samples in about a millisecond. */
   private static final int FOLDED_PER_STEP = 128;
 
   private static final Comparator<Stay> BY_END =
@@ -50,7 +50,7 @@ public final class FoldSearch {
     this.store = store;
     this.shard = shard;
     this.keptPerAccount = keptPerAccount;
-    this.prefix = Shard.key(shard, Stays.ENDED).bytes();
+    this.prefix = Shard.key(shard, HourlyUsage.ENDED).bytes();
     this.next = prefix;
   }
 
@@ -80,8 +80,8 @@ public final class FoldSearch {
         }
         meet(scan);
         if (latest.size() > keptPerAccount) {
-          Fold.Item item = withMarks(latest.remove());
-          folded += 1 + item.getMarksCount();
+          Fold.Item item = withSamples(latest.remove());
+          folded += 1 + item.getSamplesCount();
           if (!mayHaveMovedInFormat1(item)) {
             fold.addItems(item);
             left--;
@@ -107,21 +107,21 @@ public final class FoldSearch {
     next = Key.next(scan.key());
   }
 
-  private Fold.Item withMarks(Stay stay) {
+  private Fold.Item withSamples(Stay stay) {
     Fold.Item.Builder item = Fold.Item.newBuilder().setAccount(account).setStay(stay);
-    byte[] first = Stays.markKey(shard, account, stay.getSequence(), 0);
-    byte[] end = Stays.markKey(shard, account, stay.getSequence(), Long.MAX_VALUE);
-    try (View.Scan marks = store.scan(STATE, first, end)) {
-      while (marks.next()) {
-        long hour = ByteBuffer.wrap(marks.key()).getLong(first.length - Long.BYTES);
-        item.putMarks(hour, Records.parse(Usage.parser(), marks.value()));
+    byte[] first = HourlyUsage.sampleKey(shard, account, stay.getSequence(), 0);
+    byte[] end = HourlyUsage.sampleKey(shard, account, stay.getSequence(), Long.MAX_VALUE);
+    try (View.Scan samples = store.scan(STATE, first, end)) {
+      while (samples.next()) {
+        long hour = ByteBuffer.wrap(samples.key()).getLong(first.length - Long.BYTES);
+        item.putSamples(hour, Records.parse(Usage.parser(), samples.value()));
       }
     }
     return item.build();
   }
 
-  /** Format 1 did not note an arrival. Each of its databases got a mark when it was deleted. */
+  /** Format 1 did not note an arrival. Each of its databases got a sample when it was deleted. */
   private static boolean mayHaveMovedInFormat1(Fold.Item item) {
-    return item.getStay().getEndedBy() == 0 && item.getMarksCount() > 0;
+    return item.getStay().getEndedBy() == 0 && item.getSamplesCount() > 0;
   }
 }

@@ -23,7 +23,7 @@ import java.util.TreeMap;
 import java.util.function.LongFunction;
 
 /**
- * What the deleted databases whose {@link Stays} are gone have used, by group. Each value is a
+ * What the deleted databases whose {@link HourlyUsage} is gone have used, by group. Each value is a
  * Usage: how the counts and the sizes changed in that hour. Sums have keys of their own, so that a
  * query reads few.
  *
@@ -51,15 +51,15 @@ final class FoldedUsage {
     this.shard = shard;
   }
 
-  /** What changed between two marks belongs to the hour of the first. */
+  /** What changed between two samples belongs to the hour of the first. */
   void add(Fold.Item item) {
     Stay stay = item.getStay();
     DatabaseUsage database = stay.getDatabase();
     long hour = stay.getFirstHour();
     Usage before = Usages.NONE;
-    NavigableMap<Long, Usage> marks = new TreeMap<>(item.getMarksMap());
-    marks.put(Long.MAX_VALUE, database.getUsage());
-    for (Map.Entry<Long, Usage> next : marks.tailMap(hour, false).entrySet()) {
+    NavigableMap<Long, Usage> samples = new TreeMap<>(item.getSamplesMap());
+    samples.put(Long.MAX_VALUE, database.getUsage());
+    for (Map.Entry<Long, Usage> next : samples.tailMap(hour, false).entrySet()) {
       Usage change = Usages.replace(next.getValue(), before, Usages.NONE);
       add(item.getAccount(), database.getGroup(), database.getGroupId(), hour, change);
       hour = next.getKey();

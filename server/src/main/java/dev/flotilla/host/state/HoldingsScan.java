@@ -54,7 +54,7 @@ public final class HoldingsScan {
         databases--;
         bytes -= ShardState.storageBytes(record.getVolume());
         if (query.getWithCounts() && record.hasInherited()) {
-          holdings.addMoved(counts(Stays.of(record)));
+          holdings.addMoved(counts(HourlyUsage.of(record)));
         }
       }
       if (query.getWithCounts()) {
@@ -68,7 +68,7 @@ public final class HoldingsScan {
   }
 
   private void addEndedStays(Holdings.Builder holdings) {
-    byte[] prefix = Stays.ended(query.getShard(), account, "").bytes();
+    byte[] prefix = HourlyUsage.ended(query.getShard(), account, "").bytes();
     try (View.Scan scan = snapshot.scanPrefix(STATE, prefix)) {
       while (scan.next()) {
         Stay stay = Records.parse(Stay.parser(), scan.value());
@@ -93,8 +93,8 @@ public final class HoldingsScan {
     try (View.Scan scan =
         snapshot.scan(
             STATE,
-            Stays.lostKey(query.getShard(), account, 0),
-            Stays.lostKey(query.getShard(), account, Long.MAX_VALUE))) {
+            HourlyUsage.lostKey(query.getShard(), account, 0),
+            HourlyUsage.lostKey(query.getShard(), account, Long.MAX_VALUE))) {
       while (scan.next()) {
         sum = Usages.sum(sum, Records.parse(Usage.parser(), scan.value()));
       }

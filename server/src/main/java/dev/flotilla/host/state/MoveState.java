@@ -146,7 +146,7 @@ public record MoveState(View store, int shard, ShardState state) {
   /** The total may not have changed, but it tells the ledger that the account has usage here. */
   private void beginStay(long index, ObjectRecord.Builder arrived) {
     if (state.summary().getHour() != 0) {
-      state.stays.begin(arrived);
+      state.hourlyUsage.begin(arrived);
       arrived.setInherited(Usages.withSizes(ObjectRecords.usage(arrived.build()), Usages.NONE));
       state.charge(index, arrived.getDatabase(), 0, 0, 0);
     }

@@ -35,7 +35,7 @@ final class ObjectState extends WriteBackCache.Value {
 
   Usage beforeMonth;
 
-  /** See {@link Stays}. */
+  /** See {@link HourlyUsage}. */
   int lastHour;
 
   private final int firstHour;
@@ -92,7 +92,7 @@ final class ObjectState extends WriteBackCache.Value {
 
   /** The head is the commit of this job. */
   void addMark(long job, long incarnation, int level) {
-    rest = JobMarks.add(rest, requireNonNull(volume).toVolume(), job, incarnation, level);
+    rest = MigrationHistory.add(rest, requireNonNull(volume).toVolume(), job, incarnation, level);
   }
 
   boolean isFrozen() {

@@ -29,7 +29,7 @@ import dev.flotilla.wire.host.Recount;
 import dev.flotilla.wire.host.RowsRead;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.host.Unstage;
-import dev.flotilla.wire.job.RenewMark;
+import dev.flotilla.wire.job.RenewMigration;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
 import dev.flotilla.wire.shard.Usage;
@@ -81,7 +81,7 @@ public final class ShardState {
     /** The receipts have aged by one period. */
     default void onOlder() {}
 
-    default void onDateMark() {}
+    default void onDateAnchor() {}
 
     default void onSilent(OutpostRecord outpost) {}
   }
@@ -95,7 +95,7 @@ public final class ShardState {
   public final Volumes volumes;
   public final AccountTotals totals;
   final ShardSums sums;
-  final Stays stays;
+  final HourlyUsage hourlyUsage;
   public final Receipts receipts;
   public final SyncSteps syncSteps;
   public final MoveState moves;
@@ -110,7 +110,7 @@ public final class ShardState {
     this.records = new ObjectRecords(store, shard, capacity, sums.get());
     this.volumes = new Volumes(store, shard);
     this.totals = new AccountTotals(store, shard, sums.get(), capacity);
-    this.stays = new Stays(store, shard, records, sums.get());
+    this.hourlyUsage = new HourlyUsage(store, shard, records, sums.get());
     this.receipts = new Receipts(store, shard);
     this.syncSteps = new SyncSteps(store, shard, records);
     this.moves = new MoveState(store, shard, this);
@@ -209,7 +209,7 @@ public final class ShardState {
     if (!record.hasVolume()) {
       sums.addUnborn(database);
     }
-    stays.begin(record);
+    hourlyUsage.begin(record);
     add(index, record.build(), batch);
   }
 
@@ -246,7 +246,7 @@ public final class ShardState {
     if (record == null) {
       return;
     }
-    stays.end(index, record, hasMoved, batch);
+    hourlyUsage.end(index, record, hasMoved, batch);
     if (record.getLost()) {
       sums.addLost(-1);
     } else if (!record.hasVolume()) {
@@ -268,7 +268,7 @@ public final class ShardState {
       listener.onRejected(commit);
       return;
     }
-    stays.mark(object, batch);
+    hourlyUsage.sample(object, batch);
     long storageBefore = volume.storageBytes();
     long historyBefore = volume.historyBytes();
     if (!commit.hasMore() && summary().getFormat() >= DeleteCeiling.LEVEL) {
@@ -292,7 +292,7 @@ public final class ShardState {
       object.addMark(commit.jobs().getFirst(), commit.incarnation(), summary().getFormat());
     } else if (commit.isRestore()) {
       records.update(
-          JobMarks.replace(object.toRecord(), commit.jobs(), summary().getFormat()), batch);
+          MigrationHistory.replace(object.toRecord(), commit.jobs(), summary().getFormat()), batch);
     }
     listener.onCommit(object.account, commit);
   }
@@ -310,18 +310,18 @@ public final class ShardState {
         listener.onOlder();
       }
       case ROWS_READ -> addRowsRead(index, command.getRowsRead(), batch);
-      case LAST_READS -> stays.addLastReads(command.getLastReads(), batch);
+      case LAST_READS -> hourlyUsage.addLastReads(command.getLastReads(), batch);
       case FORGET_ACCOUNT -> {
-        stays.forget(command.getForgetAccount(), batch);
+        hourlyUsage.forget(command.getForgetAccount(), batch);
         totals.forget(command.getForgetAccount(), batch);
       }
-      case FOLD -> stays.fold(command.getFold(), batch);
+      case FOLD -> hourlyUsage.fold(command.getFold(), batch);
       case FORMAT -> sums.advanceFormat(command.getFormat());
       case HOUR -> sums.advanceHour(command.getHour());
       case SLOW_SPELL -> sums.addSlowSpell(command.getSlowSpell());
-      case DATE_MARK -> {
-        sums.addDateMark(command.getDateMark());
-        listener.onDateMark();
+      case DATE_ANCHOR -> {
+        sums.addDateAnchor(command.getDateAnchor());
+        listener.onDateAnchor();
       }
       case SET_CLOCK_DOUBTS -> sums.setClockDoubts(command.getSetClockDoubts().getDoubtsList());
       case EXPIRY -> expire(index, command.getExpiry(), batch);
@@ -342,7 +342,7 @@ public final class ShardState {
       case UNCOUNTED -> count(index, command.getUncounted(), batch);
       case KEEP_OUTCOMES -> pinnedOutcomes.keep(command.getKeepOutcomes(), batch);
       case DROP_OUTCOMES -> pinnedOutcomes.drop(command.getDropOutcomes(), batch);
-      case RENEW_MARK -> renewMark(command.getRenewMark(), batch);
+      case RENEW_MIGRATION -> renewMigration(command.getRenewMigration(), batch);
       case LEASED -> setLeased(command.getLeased(), true, batch);
       case UNLEASED -> setLeased(command.getUnleased(), false, batch);
       case UNSTAGE -> unstage(command.getUnstage(), batch);
@@ -360,13 +360,13 @@ public final class ShardState {
     }
   }
 
-  private void renewMark(RenewMark renewal, Batch batch) {
+  private void renewMigration(RenewMigration renewal, Batch batch) {
     records
         .get(renewal.getSequence())
         .filter(record -> !ObjectRecords.isFrozen(record))
         .ifPresent(record ->
             records.update(
-                JobMarks.renew(record, renewal.getJob(), renewal.getIncarnation()), batch));
+                MigrationHistory.renew(record, renewal.getJob(), renewal.getIncarnation()), batch));
   }
 
   /**
@@ -384,7 +384,7 @@ public final class ShardState {
     for (Total counted : recount.getTotalsList()) {
       AccountTotals.Running total =
           totals.change(index, counted.getAccount(), recount.getLedgerShard());
-      stays.addLost(counted.getAccount(), total.takeOver(counted.getUsage()), batch);
+      hourlyUsage.addLost(counted.getAccount(), total.takeOver(counted.getUsage()), batch);
     }
     if (recount.getEra() != 0) {
       sums.setRecounted(recount.getLedgerShard(), recount.getEra());
@@ -392,7 +392,7 @@ public final class ShardState {
   }
 
   private void count(long index, Uncounted uncounted, Batch batch) {
-    Usage counts = stays.disinherit(uncounted, batch);
+    Usage counts = hourlyUsage.disinherit(uncounted, batch);
     if (!counts.equals(Usages.NONE)) {
       AccountTotals.Running total =
           totals.change(index, uncounted.getAccount(), uncounted.getLedgerShard());
@@ -414,7 +414,7 @@ public final class ShardState {
     if (object == null) {
       return null;
     }
-    stays.mark(object, batch);
+    hourlyUsage.sample(object, batch);
     return object.toRecord();
   }
 
@@ -435,7 +435,9 @@ public final class ShardState {
     if (source.hasVolume() && Volumes.canRead(source.getVolume(), start)) {
       record
           .setVolume(volumes.branch(layer, seed.getLayer(), source.getVolume(), start, now, batch))
-          .addAllJobs(JobMarks.inherited(JobMarks.at(source, start), summary().getFormat()));
+          .addAllJobs(
+              MigrationHistory.inherited(
+                  MigrationHistory.at(source, start), summary().getFormat()));
     }
   }
 
@@ -475,7 +477,8 @@ public final class ShardState {
   private void addTemplate(long layer, List<Long> jobs, Batch batch) {
     ObjectRecord.Builder copy = ObjectRecord.newBuilder().setVolume(Volumes.empty(0));
     copy.getDatabaseBuilder().getRouteBuilder().setSequence(layer);
-    records.update(copy.addAllJobs(JobMarks.inherited(jobs, summary().getFormat())).build(), batch);
+    records.update(
+        copy.addAllJobs(MigrationHistory.inherited(jobs, summary().getFormat())).build(), batch);
   }
 
   private void drop(long index, ObjectRecord record, Batch batch) {
@@ -505,7 +508,7 @@ public final class ShardState {
       listener.onLateReads(sequence, served);
     } else if (!object.isFrozen()) {
       // A freeze has taken along the counts that were not logged.
-      stays.mark(object, batch);
+      hourlyUsage.sample(object, batch);
       object.served.add(served);
       records.markChanged(object);
     }

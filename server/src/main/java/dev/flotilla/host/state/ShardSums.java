@@ -3,7 +3,7 @@ package dev.flotilla.host.state;
 import static dev.flotilla.storage.Space.STATE;
 
 import dev.flotilla.catalog.Digests;
-import dev.flotilla.pages.DateMarks;
+import dev.flotilla.pages.DateAnchors;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
@@ -14,7 +14,7 @@ import dev.flotilla.wire.host.OutpostRecord;
 import dev.flotilla.wire.host.Summary;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.pages.ClockDoubt;
-import dev.flotilla.wire.pages.DateMark;
+import dev.flotilla.wire.pages.DateAnchor;
 import dev.flotilla.wire.pages.SlowSpell;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -68,9 +68,10 @@ final class ShardSums {
     changed = true;
   }
 
-  void addDateMark(DateMark mark) {
-    DateMarks all = DateMarks.at(mark.getSteadyMillis(), sums.getDateMarksList()).followedBy(mark);
-    sums.clearDateMarks().addAllDateMarks(all.marks());
+  void addDateAnchor(DateAnchor anchor) {
+    DateAnchors all =
+        DateAnchors.at(anchor.getSteadyMillis(), sums.getDateAnchorsList()).followedBy(anchor);
+    sums.clearDateAnchors().addAllDateAnchors(all.anchors());
     changed = true;
   }
 

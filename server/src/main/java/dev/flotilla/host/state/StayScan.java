@@ -25,7 +25,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Answers one query from a data shard's {@link Stays}. Make it on the loop, and run it off it. */
+/**
+ * Answers one query from a data shard's {@link HourlyUsage}. Make it on the loop, and run it off
+ * it.
+ */
 public final class StayScan {
   private final BreakdownQuery query;
   private final PeriodQuery period;
@@ -57,24 +60,30 @@ public final class StayScan {
 
   public Breakdown run() {
     long account = period.getAccount();
-    byte[] marksOfAccount = Shard.key(query.getShard(), Stays.MARK).int64(account).bytes();
-    byte[] endedOfAccount = Stays.ended(query.getShard(), account, query.getName()).bytes();
+    byte[] samplesOfAccount =
+        Shard.key(query.getShard(), HourlyUsage.SAMPLE).int64(account).bytes();
+    byte[] endedOfAccount = HourlyUsage.ended(query.getShard(), account, query.getName()).bytes();
     Optional<Usage> folded = Optional.empty();
     try (snapshot;
-        View.Scan marks = snapshot.scanPrefix(STATE, marksOfAccount);
+        View.Scan samples = snapshot.scanPrefix(STATE, samplesOfAccount);
         View.Scan ended = snapshot.scanPrefix(STATE, endedOfAccount)) {
       for (long sequence : stored.sequences(account, query.getName())) {
         Optional.ofNullable(unstored.get(sequence))
             .or(() -> stored.get(sequence))
             .filter(record -> !record.hasArrival())
-            .filter(record -> !ObjectRecords.isFrozen(record) || reachesPeriod(Stays.of(record)))
+            .filter(
+                record -> !ObjectRecords.isFrozen(record) || reachesPeriod(HourlyUsage.of(record)))
             .ifPresent(record ->
-                add(Stays.of(record), ObjectRecords.isFrozen(record), unlogged(record), marks));
+                add(
+                    HourlyUsage.of(record),
+                    ObjectRecords.isFrozen(record),
+                    unlogged(record),
+                    samples));
       }
       while (ended.next()) {
         Stay stay = Records.parse(Stay.parser(), ended.value());
         if (reachesPeriod(stay)) {
-          add(stay, !stay.getDatabase().getDeleted(), Served.NONE, marks);
+          add(stay, !stay.getDatabase().getDeleted(), Served.NONE, samples);
         }
       }
       if (query.getName().isEmpty() && query.getGroup().isEmpty() && query.getPrefix().isEmpty()) {
@@ -104,8 +113,8 @@ public final class StayScan {
     try (View.Scan lost =
         snapshot.scan(
             STATE,
-            Stays.lostKey(query.getShard(), period.getAccount(), period.getFromHour()),
-            Stays.lostKey(query.getShard(), period.getAccount(), period.getToHour()))) {
+            HourlyUsage.lostKey(query.getShard(), period.getAccount(), period.getFromHour()),
+            HourlyUsage.lostKey(query.getShard(), period.getAccount(), period.getToHour()))) {
       while (lost.next()) {
         ranking.addToSum(Records.parse(Usage.parser(), lost.value()));
       }
@@ -124,7 +133,7 @@ public final class StayScan {
     return stay.getLastHour() >= Math.max(period.getFromHour(), hour - Hours.KEPT_HOURS);
   }
 
-  private void add(Stay stay, boolean hasLeft, Served unlogged, View.Scan marks) {
+  private void add(Stay stay, boolean hasLeft, Served unlogged, View.Scan samples) {
     DatabaseUsage database = stay.getDatabase();
     boolean matches =
         (query.getGroup().isEmpty() || query.getGroup().equals(database.getGroup()))
@@ -137,9 +146,9 @@ public final class StayScan {
     if (!matches || (cameLater && !followsStayInPeriod)) {
       return;
     }
-    Usage atEnd = usageBefore(period.getToHour(), stay, marks);
+    Usage atEnd = usageBefore(period.getToHour(), stay, samples);
     Usage during =
-        Usages.replace(atEnd, usageBefore(period.getFromHour(), stay, marks), Usages.NONE);
+        Usages.replace(atEnd, usageBefore(period.getFromHour(), stay, samples), Usages.NONE);
     Usage usage = unlogged.addedTo(Usages.withSizes(during, atEnd));
     DatabaseUsage inPeriod = database.toBuilder().setUsage(usage).build();
     if (stay.getMoved() || apart.contains(database.getId())) {
@@ -157,19 +166,20 @@ public final class StayScan {
     }
   }
 
-  private Usage usageBefore(long end, Stay stay, View.Scan marks) {
+  private Usage usageBefore(long end, Stay stay, View.Scan samples) {
     if (end <= stay.getFirstHour()) {
       return Usages.NONE;
     }
     if (end > stay.getLastHour()) {
       return stay.getDatabase().getUsage();
     }
-    byte[] key = Stays.markKey(query.getShard(), period.getAccount(), stay.getSequence(), end);
-    // The last hour has a mark, which only a ledger's wrong clock asks for after it was given up.
+    byte[] key =
+        HourlyUsage.sampleKey(query.getShard(), period.getAccount(), stay.getSequence(), end);
+    // The last hour has a sample, which only a ledger's wrong clock asks for after it was given up.
     int prefix = key.length - Long.BYTES;
-    if (!marks.seek(key) || !Arrays.equals(key, 0, prefix, marks.key(), 0, prefix)) {
+    if (!samples.seek(key) || !Arrays.equals(key, 0, prefix, samples.key(), 0, prefix)) {
       throw Code.BAD_REQUEST.because("usage by the hour is no longer kept for that period");
     }
-    return Records.parse(Usage.parser(), marks.value());
+    return Records.parse(Usage.parser(), samples.value());
   }
 }

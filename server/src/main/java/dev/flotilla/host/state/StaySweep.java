@@ -13,14 +13,17 @@ import dev.flotilla.wire.pages.Garbage;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** One pass over a data shard's {@link Stays}, in steps, for the keys that are too old to keep. */
+/**
+ * One pass over a data shard's {@link HourlyUsage}, in steps, for the keys that are too old to
+ * keep.
+ */
 public final class StaySweep {
   private static final int KEYS_PER_STEP = 512;
 
   private final View store;
   private final int shard;
   private final int firstKeptHour;
-  private char tag = Stays.ENDED;
+  private char tag = HourlyUsage.ENDED;
   private byte[] next;
   private boolean over;
 
@@ -43,7 +46,7 @@ public final class StaySweep {
       for (int left = KEYS_PER_STEP; left > 0; left--) {
         if (!scan.seek(next)) {
           over = tag == FoldedUsage.TAG;
-          tag = tag == Stays.ENDED ? Stays.MARK : FoldedUsage.TAG;
+          tag = tag == HourlyUsage.ENDED ? HourlyUsage.SAMPLE : FoldedUsage.TAG;
           next = Shard.key(shard, tag).bytes();
           break;
         }
@@ -60,13 +63,13 @@ public final class StaySweep {
     byte[] key = scan.key();
     int last = key.length - Long.BYTES;
     long hour =
-        tag != Stays.ENDED
+        tag != HourlyUsage.ENDED
             ? ByteBuffer.wrap(key).getLong(last)
             : Records.parse(Stay.parser(), scan.value()).getLastHour();
     boolean kept = hour >= firstKeptHour;
     if (!kept) {
       garbage.addKeys(ByteString.copyFrom(key));
     }
-    next = kept && tag != Stays.ENDED ? Key.after(Arrays.copyOf(key, last)) : Key.next(key);
+    next = kept && tag != HourlyUsage.ENDED ? Key.after(Arrays.copyOf(key, last)) : Key.next(key);
   }
 }

@@ -3,7 +3,7 @@ package dev.flotilla.host.sync;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.protobuf.ByteString;
-import dev.flotilla.host.copy.PushMarks;
+import dev.flotilla.host.copy.PushReceipts;
 import dev.flotilla.host.copy.RestoreSql;
 import dev.flotilla.host.sync.PageDiffer.Difference;
 import dev.flotilla.sql.schema.ReplicaSchema;
@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /**
  * Plans one pull of Turso's sync engine.
  *
- * <p>The pages always have a {@link ReplicaSchema}, and the table of {@link PushMarks}. A client
+ * <p>The pages always have a {@link ReplicaSchema}, and the table of {@link PushReceipts}. A client
  * that has to make that table takes on the new schema before its pull has committed, and can read
  * nothing more if that pull then fails.
  */
@@ -68,7 +68,7 @@ final class PullPlanner {
       // An edge of release 0.5.0 would drop a new field from the revision.
       puller.addPatchChecks(0);
     }
-    new PushMarks(library, source.fileOf(difference), () -> false)
+    new PushReceipts(library, source.fileOf(difference), () -> false)
         .addTable(content -> ReplicaSchema.applyTo(content, mayHoldNotes))
         .map(patch -> new TreeMap<>(patch.pages()))
         .ifPresent(pages -> {

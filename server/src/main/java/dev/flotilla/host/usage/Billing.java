@@ -12,10 +12,10 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.host.services.Services;
 import dev.flotilla.host.state.HoldingsScan;
+import dev.flotilla.host.state.HourlyUsage;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.StayScan;
 import dev.flotilla.host.state.StaySweep;
-import dev.flotilla.host.state.Stays;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.limits.Served;
 import dev.flotilla.object.port.Activity;
@@ -118,7 +118,7 @@ public final class Billing implements LeaderFeature {
     if (!started) {
       started = true;
       if (hour() == 0) {
-        leader.propose(DataCommand.newBuilder().setHour(Stays.UNKNOWN_HOUR));
+        leader.propose(DataCommand.newBuilder().setHour(HourlyUsage.UNKNOWN_HOUR));
       }
       keepTime();
     }

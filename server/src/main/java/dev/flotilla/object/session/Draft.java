@@ -33,7 +33,7 @@ public final class Draft {
   private static final Logger LOG = LoggerFactory.getLogger(Draft.class);
 
   public final OpenDatabase database;
-  public final SessionView connection;
+  public final ReadWriteSession connection;
 
   /** The version that it began with. */
   public final Version base;
@@ -47,7 +47,10 @@ public final class Draft {
   private Progress progress = Progress.NEEDS_WORKER;
 
   public Draft(
-      OpenDatabase database, SessionView connection, Version base, @Nullable StreamState carried) {
+      OpenDatabase database,
+      ReadWriteSession connection,
+      Version base,
+      @Nullable StreamState carried) {
     this.carried = carried;
     this.database = database;
     this.connection = connection;

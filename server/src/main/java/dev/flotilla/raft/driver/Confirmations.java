@@ -58,7 +58,7 @@ public final class Confirmations {
   private final IntObjectMap<Round> byShard = new IntObjectHashMap<>();
 
   private final List<Round> unsent = new ArrayList<>();
-  private final List<Question> questions = new ArrayList<>();
+  private final List<AckRequest> requests = new ArrayList<>();
 
   /** Each follower, once for each call that it is late with. */
   private final Multiset<String> late = HashMultiset.create();
@@ -128,31 +128,31 @@ public final class Confirmations {
     for (Round round : unsent) {
       byShard.remove(round.shard);
       Leading leading = leading(round.shard);
-      Question question = leading == null ? null : questionAmong(leading.nearest());
-      if (question == null) {
+      AckRequest request = leading == null ? null : requestAmong(leading.nearest());
+      if (request == null) {
         round.askLeader();
       } else {
-        question.rounds.add(round);
+        request.rounds.add(round);
       }
     }
     unsent.clear();
-    long pauseNanos = questions.isEmpty() ? 0 : MAX_PAUSE_NANOS;
-    for (Question question : questions) {
-      network.call(question.peer, question);
-      pauseNanos = Math.min(pauseNanos, question.roundTripNanos / 2);
+    long pauseNanos = requests.isEmpty() ? 0 : MAX_PAUSE_NANOS;
+    for (AckRequest request : requests) {
+      network.call(request.peer, request);
+      pauseNanos = Math.min(pauseNanos, request.roundTripNanos / 2);
     }
-    questions.clear();
+    requests.clear();
     if (pauseNanos >= LEAST_PAUSE_NANOS) {
       pausedUntilNanos = loop.nanoTime() + (loop.isNodeBusy() ? 2 * pauseNanos : pauseNanos);
     }
   }
 
   /** It prefers a call that is being made, and then a packet that is leaving anyway. */
-  private @Nullable Question questionAmong(List<Witness> witnesses) {
-    for (Question question : questions) {
+  private @Nullable AckRequest requestAmong(List<Witness> witnesses) {
+    for (AckRequest request : requests) {
       for (Witness witness : witnesses) {
-        if (witness.name().equals(question.peer)) {
-          return question;
+        if (witness.name().equals(request.peer)) {
+          return request;
         }
       }
     }
@@ -166,8 +166,8 @@ public final class Confirmations {
     if (chosen == null) {
       return null;
     }
-    questions.add(new Question(chosen));
-    return questions.getLast();
+    requests.add(new AckRequest(chosen));
+    return requests.getLast();
   }
 
   /** One shard's reads of one call. The follower's ack or the leader's round ends it. */
@@ -206,12 +206,12 @@ public final class Confirmations {
     }
   }
 
-  private final class Question extends LeaderAckCall {
+  private final class AckRequest extends LeaderAckCall {
     final List<Round> rounds = new ArrayList<>();
     final long roundTripNanos;
     private boolean isLate;
 
-    Question(Witness witness) {
+    AckRequest(Witness witness) {
       super(loop, codec, PeerCalls.LEADER_ACK, witness.name(), witness.roundTripNanos());
       this.roundTripNanos = witness.roundTripNanos();
     }

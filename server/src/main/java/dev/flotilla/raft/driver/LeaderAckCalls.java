@@ -37,7 +37,7 @@ final class LeaderAckCalls {
   private final LeaderAckCodec codec = new LeaderAckCodec();
   private final Runnable send = this::send;
   private final List<Member> waiting = new ArrayList<>();
-  private final List<Question> unsent = new ArrayList<>();
+  private final List<AckRequest> unsent = new ArrayList<>();
 
   LeaderAckCalls(NodeContext context) {
     this.loop = context.loop();
@@ -68,8 +68,8 @@ final class LeaderAckCalls {
       }
     }
     waiting.clear();
-    for (Question question : unsent) {
-      network.call(question.peer, question);
+    for (AckRequest request : unsent) {
+      network.call(request.peer, request);
     }
     unsent.clear();
   }
@@ -87,20 +87,20 @@ final class LeaderAckCalls {
     return false;
   }
 
-  private Question questionFor(Progress witness, Method<?, ?> way) {
-    for (Question question : unsent) {
-      if (question.peer.equals(witness.follower())) {
-        return question;
+  private AckRequest questionFor(Progress witness, Method<?, ?> way) {
+    for (AckRequest request : unsent) {
+      if (request.peer.equals(witness.follower())) {
+        return request;
       }
     }
-    unsent.add(new Question(witness, way));
+    unsent.add(new AckRequest(witness, way));
     return unsent.getLast();
   }
 
-  private final class Question extends LeaderAckCall {
+  private final class AckRequest extends LeaderAckCall {
     final List<Round> rounds = new ArrayList<>();
 
-    Question(Progress witness, Method<?, ?> way) {
+    AckRequest(Progress witness, Method<?, ?> way) {
       super(loop, codec, way, witness.follower(), witness.roundTripNanos());
     }
 

@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.FullTextIndexes;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sql.schema.UpkeepSql;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.wire.move.StreamState;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -20,9 +20,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Brings the {@link ComputedIndexes} and {@link FullTextIndexes} of a database up to date, in one
  * transaction before any of the tenant's statements. Its commit leaves this SQLite's {@link
- * WriterMark} in page 1, so it is done once. If that transaction fails, the database opens all the
- * same, and its indexes are left to the {@link IndexBacklog}. A second transaction lists any {@link
- * DoubtfulWords}.
+ * WriterVersion} in page 1, so it is done once. If that transaction fails, the database opens all
+ * the same, and its indexes are left to the {@link IndexBacklog}. A second transaction lists any
+ * {@link DoubtfulWords}.
  */
 public final class IndexUpgrade {
 

@@ -18,7 +18,7 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.file.VfsFile;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.lang.foreign.MemorySegment;
 import java.util.Arrays;
 import java.util.List;
@@ -57,7 +57,7 @@ final class DatabaseFile implements VfsFile {
   private Backing backing;
   private int pageCount;
   private boolean sealed;
-  private boolean keepsWriterMark;
+  private boolean keepsWriterVersion;
   private boolean isUpgrading;
 
   /** Null unless a temporary definition has a regular expression. */
@@ -276,7 +276,7 @@ final class DatabaseFile implements VfsFile {
     }
     byte[] page = StagedPages.copyOf(from);
     if (number == 1) {
-      Header.setWriterVersion(page, writerMark());
+      Header.setWriterVersion(page, writerVersion());
     }
     staged.put(number, page);
     pagesCached += Math.max(0, number - pageCount);
@@ -284,21 +284,21 @@ final class DatabaseFile implements VfsFile {
   }
 
   /** Whether the next commit is to leave the database's {@code IndexUpgrade} as due as it is. */
-  void setKeepsWriterMark(boolean keeps) {
-    keepsWriterMark = keeps;
+  void setKeepsWriterVersion(boolean keeps) {
+    keepsWriterVersion = keeps;
   }
 
-  private int writerMark() {
-    return keepsWriterMark && backing.pageCount() > 0
+  private int writerVersion() {
+    return keepsWriterVersion && backing.pageCount() > 0
         ? Header.writerVersion(backing.header())
-        : WriterMark.of(shared.library(), snapshotEdition)
+        : WriterVersion.of(shared.library(), snapshotEdition)
             .withWordsChecked(leavesWordsChecked())
             .value();
   }
 
   private boolean leavesWordsChecked() {
     SchemaMemo schema = backing.schema();
-    return fleetLevel() >= WriterMark.CHECKED_WORDS_LEVEL
+    return fleetLevel() >= WriterVersion.CHECKED_WORDS_LEVEL
         && (!schema.hasUncheckedWords()
             || (isUpgrading && schema.upgradeNeed() == UpgradeNeed.WORDS));
   }

@@ -612,7 +612,8 @@ public final class Runner {
       if (connection.isAutocommit()) {
         sandbox.setReadOnlyTransaction(prepared.beginsReadOnly());
       }
-      file.setKeepsWriterMark(sandbox.terms().isUpgradeDeferred() && !sandbox.terms().isUpkeep());
+      file.setKeepsWriterVersion(
+          sandbox.terms().isUpgradeDeferred() && !sandbox.terms().isUpkeep());
       SqlFailure refusal = prepared.writes() ? sandbox.writeRefusal() : null;
       if (refusal != null) {
         if (prepared.kind() != Kind.BEGIN) {

@@ -9,7 +9,7 @@ import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.UpgradeNeed;
 import dev.flotilla.sqlite.Edition;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
@@ -75,10 +75,10 @@ public final class SchemaMemo {
   }
 
   private void noteNeeds(Schema schema, Backing backing, Sqlite library) {
-    WriterMark writer =
+    WriterVersion writer =
         backing.pageCount() == 0
-            ? WriterMark.of(library)
-            : new WriterMark(Header.writerVersion(backing.header()));
+            ? WriterVersion.of(library)
+            : new WriterVersion(Header.writerVersion(backing.header()));
     upgradeNeed = upgradeNeedOf(writer.withWordsChecked(false), schema, library);
     hasUncheckedWords =
         schema.mayHaveDoubtfulWords()
@@ -88,11 +88,11 @@ public final class SchemaMemo {
   }
 
   /**
-   * Every commit leaves its library's version in page 1, so the mark goes wherever the pages go: to
-   * replicas, branches and other shards.
+   * Every commit leaves its library's version in page 1, so that version goes wherever the pages
+   * go: to replicas, branches and other shards.
    */
-  private static UpgradeNeed upgradeNeedOf(WriterMark writer, Schema schema, Sqlite library) {
-    WriterMark own = WriterMark.of(library, writer.edition());
+  private static UpgradeNeed upgradeNeedOf(WriterVersion writer, Schema schema, Sqlite library) {
+    WriterVersion own = WriterVersion.of(library, writer.edition());
     if (writer.version() > own.version()) {
       throw new OlderSqliteException(writer.version(), own.version());
     }
@@ -110,7 +110,7 @@ public final class SchemaMemo {
         : UpgradeNeed.NONE;
   }
 
-  private static boolean mayStoreFirstEdition(WriterMark writer, Schema schema) {
+  private static boolean mayStoreFirstEdition(WriterVersion writer, Schema schema) {
     return writer.edition() == Edition.FIRST && schema.mayStoreRegularExpressions();
   }
 
@@ -129,7 +129,7 @@ public final class SchemaMemo {
     return switch (upgradeNeed()) {
       case NONE -> false;
       case REGULAR_EXPRESSIONS -> Edition.atLevel(fleetLevel) != Edition.FIRST;
-      case WORDS -> fleetLevel >= WriterMark.CHECKED_WORDS_LEVEL;
+      case WORDS -> fleetLevel >= WriterVersion.CHECKED_WORDS_LEVEL;
       case SECOND_LOOK, PATTERNS, OLDER_SQLITE -> true;
     };
   }

@@ -26,7 +26,7 @@ final class BatchSteps {
   private final BitSet failed = new BitSet();
   private boolean open;
   private boolean isPush;
-  private boolean selectsMark;
+  private boolean selectsReceipt;
   private int count;
   private int index;
 
@@ -41,11 +41,11 @@ final class BatchSteps {
     succeeded.clear();
     failed.clear();
     isPush = false;
-    selectsMark = false;
+    selectsReceipt = false;
     for (index = 0; steps.next(StepList.STEPS_FIELD_NUMBER); index++) {
       var _ = isWanted(/* autocommit= */ true);
-      isPush |= index == 1 && Push.createsMarks(step.enter(steps));
-      selectsMark = index == 0 && Push.selectsMark(step.enter(steps));
+      isPush |= index == 1 && Push.createsReceipts(step.enter(steps));
+      selectsReceipt = index == 0 && Push.selectsReceipt(step.enter(steps));
     }
     steps.rewind();
     count = index;
@@ -68,18 +68,18 @@ final class BatchSteps {
   }
 
   /** Whether it is the question that comes before a push. */
-  boolean selectsMark() {
-    return selectsMark;
+  boolean selectsReceipt() {
+    return selectsReceipt;
   }
 
-  /** A push's mark, which is the step before its COMMIT. Call it before the first step. */
-  Optional<PushMark> mark() {
+  /** A push's receipt, which is the step before its COMMIT. Call it before the first step. */
+  Optional<PushReceipt> receipt() {
     for (int at = 0; at < count - 1; at++) {
       var _ = steps.next(StepList.STEPS_FIELD_NUMBER);
     }
-    Optional<PushMark> mark = PushMark.in(step.enter(steps), count - 2);
+    Optional<PushReceipt> receipt = PushReceipt.in(step.enter(steps), count - 2);
     steps.rewind();
-    return mark;
+    return receipt;
   }
 
   WireReader step() {

@@ -325,8 +325,8 @@ final class Pipeline {
       if (batch.isPush()) {
         terms.beforeLongWork();
         hasPushed = true;
-        push = Push.begin(session.runner(), terms, batch.mark());
-      } else if (batch.selectsMark()) {
+        push = Push.begin(session.runner(), terms, batch.receipt());
+      } else if (batch.selectsReceipt()) {
         // A replica that has lost a change sends nothing more, and its push() must throw too.
         Push.checkAccepted(terms);
       }

@@ -25,49 +25,49 @@ import java.util.Set;
  */
 public final class Push {
   /** Where a push notes how far its replica's changes have been applied. */
-  public static final String MARKS = "turso_sync_last_change_id";
+  public static final String RECEIPTS = "turso_sync_last_change_id";
 
   /** A push's second step. */
-  public static final String CREATE_MARKS =
+  public static final String CREATE_RECEIPTS =
       "CREATE TABLE IF NOT EXISTS "
-          + MARKS
+          + RECEIPTS
           + " (client_id TEXT PRIMARY KEY, pull_gen INTEGER, change_id INTEGER)";
 
   /** The one step of the batch that comes before each push, even if there is nothing to send. */
-  public static final String SELECT_MARK =
-      "SELECT pull_gen, change_id FROM " + MARKS + " WHERE client_id = ?";
+  public static final String SELECT_RECEIPT =
+      "SELECT pull_gen, change_id FROM " + RECEIPTS + " WHERE client_id = ?";
 
-  private static final byte[] CREATE_MARKS_BYTES = CREATE_MARKS.getBytes(US_ASCII);
-  private static final byte[] SELECT_MARK_BYTES = SELECT_MARK.getBytes(US_ASCII);
+  private static final byte[] CREATE_RECEIPTS_BYTES = CREATE_RECEIPTS.getBytes(US_ASCII);
+  private static final byte[] SELECT_RECEIPT_BYTES = SELECT_RECEIPT.getBytes(US_ASCII);
 
   private final Runner runner;
   private final OwnStatements sql;
   private final FailedRows failed = new FailedRows();
   private final PushedKeys keys;
-  private final Optional<PushMark> mark;
+  private final Optional<PushReceipt> receipt;
 
   private PushedChange change = PushedChange.NONE;
   private long changesBefore;
   private Effect effectBefore = Effect.NONE;
   private int stepsRun;
 
-  private Push(Runner runner, PipelineTerms terms, Optional<PushMark> mark) {
-    this.mark = mark;
+  private Push(Runner runner, PipelineTerms terms, Optional<PushReceipt> receipt) {
+    this.receipt = receipt;
     this.runner = runner;
     this.sql = new OwnStatements(runner, terms);
     this.keys = new PushedKeys(sql);
   }
 
   /** Call it before the first step. The stream must end with its pipeline. */
-  static Push begin(Runner runner, PipelineTerms terms, Optional<PushMark> mark) {
+  static Push begin(Runner runner, PipelineTerms terms, Optional<PushReceipt> receipt) {
     checkAccepted(terms);
-    Push push = new Push(runner, terms, mark);
+    Push push = new Push(runner, terms, receipt);
     // A pull turns an unsent upsert into a delete and an insert, and that delete must not cascade.
     push.sql.run("PRAGMA foreign_keys = OFF");
     return push;
   }
 
-  /** No refusal may say "no such table", which the client takes for an empty table of marks. */
+  /** No refusal may say "no such table", which the client takes for an empty table of receipts. */
   static void checkAccepted(PipelineTerms terms) {
     if (terms.tableRules() != null) {
       throw SQLITE_AUTH.because("a token for tables cannot push; use one for the whole database");
@@ -75,12 +75,12 @@ public final class Push {
     terms.checkAcceptsPushes();
   }
 
-  static boolean selectsMark(WireReader step) {
-    return hasSql(step, SELECT_MARK_BYTES);
+  static boolean selectsReceipt(WireReader step) {
+    return hasSql(step, SELECT_RECEIPT_BYTES);
   }
 
-  static boolean createsMarks(WireReader step) {
-    return hasSql(step, CREATE_MARKS_BYTES);
+  static boolean createsReceipts(WireReader step) {
+    return hasSql(step, CREATE_RECEIPTS_BYTES);
   }
 
   private static boolean hasSql(WireReader step, byte[] sql) {
@@ -106,18 +106,19 @@ public final class Push {
 
   void afterStep() {
     failed.onApplied(change);
-    if (++stepsRun == PushMark.OPENING_STEPS || change.table().equals(MARKS)) {
+    if (++stepsRun == PushReceipt.OPENING_STEPS || change.table().equals(RECEIPTS)) {
       runner.tally().pardonSince(effectBefore);
     }
-    if (stepsRun == PushMark.OPENING_STEPS) {
-      mark.ifPresent(this::applyOnlyOnce);
+    if (stepsRun == PushReceipt.OPENING_STEPS) {
+      receipt.ifPresent(this::applyOnlyOnce);
     }
   }
 
   /**
-   * The client asks for its mark before it sends a push, and an earlier try may commit after that.
+   * The client asks for its receipt before it sends a push, and an earlier try may commit after
+   * that.
    */
-  private void applyOnlyOnce(PushMark sent) {
+  private void applyOnlyOnce(PushReceipt sent) {
     if (sent.isReached(sql)) {
       // The other steps are then skipped, which the client takes for success.
       runner.rollBack();

@@ -34,7 +34,7 @@ final class PushedKeys {
     if (!change.changesRow()) {
       keys.clear();
     }
-    if (change.key().size() != 1 || change.table().equals(Push.MARKS)) {
+    if (change.key().size() != 1 || change.table().equals(Push.RECEIPTS)) {
       return Optional.empty();
     }
     Key key = keys.computeIfAbsent(change.table(), this::read);

@@ -5,7 +5,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.resource.StatementCounts;
 import dev.flotilla.sqlite.Sqlite;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -28,8 +28,8 @@ public interface Session extends AutoCloseable {
     /** The SQLite that they run on. */
     Sqlite library();
 
-    default WriterMark writerMark() {
-      return WriterMark.of(library());
+    default WriterVersion writerVersion() {
+      return WriterVersion.of(library());
     }
 
     /** What its large statements are not using. */

@@ -2,7 +2,7 @@ package dev.flotilla.sql.resource;
 
 import dev.flotilla.pages.Header;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 
 /**
  * A newer SQLite has written the database. This one might misread its schema, or write what breaks
@@ -16,8 +16,8 @@ public final class OlderSqliteException extends RuntimeException {
   }
 
   /** For a database that is about to arrive, with this first page. */
-  public static void refuseIfNewer(byte[] header, WriterMark own) {
-    int writer = new WriterMark(Header.writerVersion(header)).version();
+  public static void refuseIfNewer(byte[] header, WriterVersion own) {
+    int writer = new WriterVersion(Header.writerVersion(header)).version();
     if (writer > own.version()) {
       throw Code.UNAVAILABLE.because(
           "the edge has SQLite %s, and the database's host only %s; use an edge that is not yet upgraded, or wait for the hosts' upgrade"

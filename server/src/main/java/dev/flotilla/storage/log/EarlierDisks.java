@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What a {@link Mark} knows of the other disks that the node has run on. A {@link
+ * What a {@link SyncMark} knows of the other disks that the node has run on. A {@link
  * dev.flotilla.storage.rocks.SecondMark} carries that over a reboot, which begins a new incarnation
  * on the same disk.
  *
@@ -14,10 +14,10 @@ import java.util.Set;
  * earlier disk may lack what those promised, though it holds all that was ever synced to it.
  */
 final class EarlierDisks {
-  private final Mark mark;
+  private final SyncMark mark;
   private boolean hasAny;
 
-  EarlierDisks(Mark mark) {
+  EarlierDisks(SyncMark mark) {
     this.mark = mark;
     this.hasAny = !mark.history().isEmpty();
   }

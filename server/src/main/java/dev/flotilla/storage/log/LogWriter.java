@@ -13,9 +13,9 @@ import org.jspecify.annotations.Nullable;
  * Gathers records into a frame, and has one frame at a time written by the sync thread. All who ask
  * for a sync while one is under way share the next. Its state belongs to the loop.
  *
- * <p>A frame's sync point goes to the {@link Mark} after the frame is durable, and before anyone is
- * told so. So wherever the process dies, a log that has reached the mark holds everything that was
- * ever reported durable.
+ * <p>A frame's sync point goes to the {@link SyncMark} after the frame is durable, and before
+ * anyone is told so. So wherever the process dies, a log that has reached the mark holds everything
+ * that was ever reported durable.
  *
  * <p>The mark does not outlast a reboot, and a damaged last frame then passes for a torn one. Peers
  * make up for that. An only copy instead writes an empty frame after each, before anyone is told.
@@ -35,7 +35,7 @@ final class LogWriter {
   private final Loop loop;
   private final Executor syncThread;
   private final Segments segments;
-  private final Mark mark;
+  private final SyncMark mark;
   private final LogSizes sizes;
   private final long logId;
 

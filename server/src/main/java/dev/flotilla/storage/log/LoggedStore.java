@@ -39,7 +39,7 @@ public abstract class LoggedStore implements Store, EntryLog {
       Loop loop,
       Tables tables,
       SegmentFiles files,
-      Mark mark,
+      SyncMark mark,
       LogSizes sizes,
       Executor syncThread,
       Executor checkpointThread,

@@ -6,7 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * How far a store has been synced. Each frame of the log has one, and the {@link Mark} the last.
+ * How far a store has been synced. Each frame of the log has one, and the {@link SyncMark} the
+ * last.
  */
 public record SyncPoint(long incarnation, long counter) {
   public static final int BYTES = 2 * Long.BYTES;

@@ -6,8 +6,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.google.common.io.Closer;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.DiskUse;
+import dev.flotilla.storage.FolderLevel;
 import dev.flotilla.storage.Key;
-import dev.flotilla.storage.LevelMark;
 import dev.flotilla.storage.Shelf;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.StoreFailure;
@@ -292,7 +292,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   /** From now on, only a release that runs this level opens the folder. It waits for the disk. */
   public void markLevel(int level) {
     try {
-      LevelMark.write(resources.folder.dataDir(), level);
+      FolderLevel.write(resources.folder.dataDir(), level);
     } catch (IOException e) {
       throw resources.folder.failure("raise the level of", e);
     }

@@ -6,7 +6,7 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.flotilla.storage.PrivateFiles;
-import dev.flotilla.storage.log.Mark;
+import dev.flotilla.storage.log.SyncMark;
 import dev.flotilla.storage.log.SyncPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A copy of the {@link Mark} on another disk than the store's, which outlasts a reboot. It is
+ * A copy of the {@link SyncMark} on another disk than the store's, which outlasts a reboot. It is
  * always somewhat behind, so it can show that a store is old, but never that one is whole. It
  * therefore comes back only as the history of the next boot's mark. A node goes on without it if it
  * fails.
@@ -59,7 +59,7 @@ final class SecondMark {
   /**
    * It waits for the disk only if the history has grown. The kernel writes the point in its time.
    */
-  void save(Mark mark) {
+  void save(SyncMark mark) {
     List<SyncPoint> history = mark.history();
     try (FileChannel channel = open()) {
       channel.write(ByteBuffer.wrap(mark.read().bytes()));

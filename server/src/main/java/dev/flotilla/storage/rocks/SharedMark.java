@@ -11,7 +11,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.google.common.hash.Hashing;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.StoreFailure;
-import dev.flotilla.storage.log.Mark;
+import dev.flotilla.storage.log.SyncMark;
 import dev.flotilla.storage.log.SyncPoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -39,7 +39,7 @@ import org.slf4j.LoggerFactory;
  * <p>It is named after the node and not the folder: whatever disk the node runs on next overwrites
  * it, so an earlier disk is never vouched for again. Its history follows it in the file.
  */
-final class SharedMark implements Mark, AutoCloseable {
+final class SharedMark implements SyncMark, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SharedMark.class);
   private static final ValueLayout.OfLong WORD = JAVA_LONG.withOrder(BIG_ENDIAN);
 

@@ -9,7 +9,7 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.FileChecks;
-import dev.flotilla.storage.LevelMark;
+import dev.flotilla.storage.FolderLevel;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.storage.log.LogRecovery.CorruptLog;
@@ -28,7 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The folder of a store, and what to do about each state that it can be found in. Every format
- * since 2 has the same files, and the {@link LevelMark} says what their records may hold.
+ * since 2 has the same files, and the {@link FolderLevel} says what their records may hold.
  *
  * <pre>
  * whole, or missing                   open it, or make it
@@ -62,9 +62,9 @@ public final class StoreFolder {
   private volatile Path existing;
 
   StoreFolder(Path dataDir, boolean onlyCopy) {
-    this.path = dataDir.resolve(LevelMark.PREFIX + 2);
+    this.path = dataDir.resolve(FolderLevel.PREFIX + 2);
     this.existing = path;
-    this.format1 = dataDir.resolve(LevelMark.PREFIX + 1);
+    this.format1 = dataDir.resolve(FolderLevel.PREFIX + 1);
     this.copiesNote = dataDir.resolve("only-copy");
     this.onlyCopy = onlyCopy;
   }
@@ -94,7 +94,7 @@ public final class StoreFolder {
 
   /** Keeps other processes out until it is closed. RocksDB's own lock is only for writers. */
   FileChannel lock() throws IOException {
-    level = LevelMark.read(PrivateFiles.createFolder(dataDir()), Release.THIS);
+    level = FolderLevel.read(PrivateFiles.createFolder(dataDir()), Release.THIS);
     FileChannel file = FileChannel.open(path.resolveSibling("lock"), CREATE, WRITE);
     try {
       if (file.tryLock() != null) {
@@ -113,7 +113,7 @@ public final class StoreFolder {
     }
     T store = openOrReplace(mark, opener);
     PrivateFiles.syncFolder(path);
-    LevelMark.write(dataDir(), level);
+    FolderLevel.write(dataDir(), level);
     return store;
   }
 
@@ -167,7 +167,7 @@ public final class StoreFolder {
 
   /** A store appears whole or not at all, so one that lacks a file is never taken for a new one. */
   private Rocks create() throws IOException, RocksDBException {
-    LevelMark.write(dataDir(), level);
+    FolderLevel.write(dataDir(), level);
     Path draft = Files.createDirectories(path.resolveSibling("store-draft"));
     MoreFiles.deleteDirectoryContents(draft, RecursiveDeleteOption.ALLOW_INSECURE);
     new Rocks(draft, Access.CREATE, AbsoluteConsistency).close();

@@ -81,7 +81,7 @@ class DeliveryTest {
 
   @Test
   void aTransactionWhoseClientLeftAsItGotTheLockIsEnded() {
-    peers.batonMark = FakePeers.HOLDS_LOCK;
+    peers.batonFlag = FakePeers.HOLDS_LOCK;
     assertThat(send().receive().status()).isEqualTo(200);
     assertThat(settled).isEmpty();
 
@@ -91,7 +91,7 @@ class DeliveryTest {
 
   @Test
   void soIsOneWithAnIdempotencyKey() {
-    peers.batonMark = FakePeers.HOLDS_LOCK;
+    peers.batonFlag = FakePeers.HOLDS_LOCK;
 
     hangUpBeforeTheAnswer("Idempotency-Key: key");
     assertThat(settled).containsExactly(peers.queries.getLast().getAttempt());

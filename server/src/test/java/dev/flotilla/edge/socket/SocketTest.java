@@ -326,7 +326,7 @@ class SocketTest {
   @Test
   void butNotWhileTheLocksHolderHasYetToCommit() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN));
     receive(3);
     rig.peers.queryTime = Duration.ofSeconds(20);
@@ -377,7 +377,7 @@ class SocketTest {
   @Test
   void butTheLocksHolderCommitsBehindALargeAnswer() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"), on(2, OPEN), on(3, OPEN));
     receive(4);
     wire.setReading(false);
@@ -396,7 +396,7 @@ class SocketTest {
   @Test
   void whileItsOwnAnswersStayBounded() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     wire.setReading(false);
     send(OPEN);
     send(Collections.nCopies(500, execute("x".repeat(20_000))).toArray(String[]::new));
@@ -447,7 +447,7 @@ class SocketTest {
   @Test
   void andForATransactionThatGoesOn() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     var stopped = rig.stop();
@@ -688,7 +688,7 @@ class SocketTest {
   @Test
   void soASocketThatIsNeverQuietGivesUpTheLockAndHearsWhatWasNotRun() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     var stopped = rig.stop();
@@ -835,7 +835,7 @@ class SocketTest {
   @Test
   void aStreamThatFailsWithTheLockGivesItUp() {
     greet();
-    rig.peers.batonMark = FakePeers.HOLDS_LOCK;
+    rig.peers.batonFlag = FakePeers.HOLDS_LOCK;
     send(OPEN, execute("BEGIN IMMEDIATE"));
     receive(2);
     rig.peers.queryFailure = Optional.of(Code.OVERLOADED.because("busy"));

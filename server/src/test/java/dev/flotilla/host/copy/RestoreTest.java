@@ -27,7 +27,7 @@ import dev.flotilla.wire.copy.Requester;
 import dev.flotilla.wire.copy.RestoreDatabase;
 import dev.flotilla.wire.copy.Snapshot;
 import dev.flotilla.wire.copy.TakeSnapshot;
-import dev.flotilla.wire.read.Question;
+import dev.flotilla.wire.read.ReadIndexRequest;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,7 +82,7 @@ class RestoreTest extends OneDatabase {
   @Test
   void aCopyIsNeverToldOfAnOlderVersionThanAnExportHasShown() {
     Snapshot empty = rig.snapshot(database);
-    Question question = Question.newBuilder().setRoute(database.getRoute()).build();
+    ReadIndexRequest request = ReadIndexRequest.newBuilder().setRoute(database.getRoute()).build();
     Set<Long> versionsBehind = new HashSet<>();
     HostRig.HOSTS.forEach(it -> world.machine(it).disk().setSyncTime(Duration.ofMillis(500)));
 
@@ -92,8 +92,8 @@ class RestoreTest extends OneDatabase {
         rig.snapshot(database, TakeSnapshot.newBuilder())
             .thenApply(shown -> shown.getRevision().getVersion())
             .thenCompose(shown ->
-                rig.call(HostRig.SHARD, ReadCalls.ASK, question)
-                    .thenAccept(news -> versionsBehind.add(shown - news.getVersion())));
+                rig.call(HostRig.SHARD, ReadCalls.ASK, request)
+                    .thenAccept(update -> versionsBehind.add(shown - update.getVersion())));
         world.runFor(Duration.ofMillis(10));
       }
     }
@@ -133,15 +133,15 @@ class RestoreTest extends OneDatabase {
     assertThat(rig.number(database, SOUND)).isOne();
   }
 
-  /** The second question comes when the database has already stopped taking writes. */
+  /** The second request comes when the database has already stopped taking writes. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
-  void oneThatItsClientHasGivenUpReplacesNothing(int byQuestion) {
+  void oneThatItsClientHasGivenUpReplacesNothing(int byRequest) {
     rig.run(database, fill(3));
     Snapshot before = rig.snapshot(database);
     rig.run(database, "DELETE FROM t WHERE rowid = 1");
-    AtomicInteger questions = new AtomicInteger();
-    isAwaited = () -> questions.incrementAndGet() < byQuestion;
+    AtomicInteger requests = new AtomicInteger();
+    isAwaited = () -> requests.incrementAndGet() < byRequest;
 
     assertThat(world.awaitFailure(restore(before)).code()).isEqualTo(Code.UNAVAILABLE);
 

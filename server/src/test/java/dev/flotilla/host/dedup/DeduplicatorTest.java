@@ -8,7 +8,7 @@ import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
 import dev.flotilla.host.OneDatabase;
 import dev.flotilla.host.state.Receipts;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.FleetCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Failure.Code;
@@ -208,25 +208,25 @@ class DeduplicatorTest extends OneDatabase {
     Query.Builder asks = rig.open(database, INSERT, "BEGIN");
     asks.addRequestsBuilder().getGetAutocommitBuilder();
 
-    assertThat(rig.run(asks).getBaton()).startsWith(BatonMarks.TRACKED_START);
+    assertThat(rig.run(asks).getBaton()).startsWith(BatonFlags.TRACKED_START);
     assertThat(Records.parse(Answer.parser(), settle(asks).getApplied().getAnswer()).getBaton())
-        .startsWith(BatonMarks.TRACKED_START);
+        .startsWith(BatonFlags.TRACKED_START);
     assertThat(rig.run(rig.open(database, "BEGIN")).getBaton())
-        .doesNotStartWith(BatonMarks.TRACKED_START);
+        .doesNotStartWith(BatonFlags.TRACKED_START);
   }
 
   @Test
   void andAStreamWithASettingThatIsAskedAbout() {
     rig.run(database, INSERT);
-    assertThat(asked("", COUNT)).doesNotStartWith(BatonMarks.TRACKED_START);
-    assertThat(BatonMarks.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
+    assertThat(asked("", COUNT)).doesNotStartWith(BatonFlags.TRACKED_START);
+    assertThat(BatonFlags.afterRollback(asked("", "PRAGMA recursive_triggers = ON")))
         .isEqualTo("t.a.s.expired");
 
     String baton = asked("", "PRAGMA foreign_keys = OFF");
     for (int refusals = 0; refusals < 3; refusals++) {
-      assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
-      assertThat(asked(baton, INSERT)).matches(it -> BatonMarks.in(it).isInAutocommit());
-      baton = BatonMarks.afterRollback(baton);
+      assertThat(baton).matches(it -> BatonFlags.in(it).isInAutocommit());
+      assertThat(asked(baton, INSERT)).matches(it -> BatonFlags.in(it).isInAutocommit());
+      baton = BatonFlags.afterRollback(baton);
     }
     assertThat(foreignKeys(baton)).isZero();
     assertThat(rig.number(database, COUNT)).isEqualTo(4);
@@ -236,8 +236,8 @@ class DeduplicatorTest extends OneDatabase {
   void andOneThatHasInsertedARow() {
     String baton = asked("", "INSERT INTO t (rowid) VALUES (7)");
     for (int refusals = 0; refusals < 2; refusals++) {
-      assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
-      baton = BatonMarks.afterRollback(baton);
+      assertThat(baton).matches(it -> BatonFlags.in(it).isInAutocommit());
+      baton = BatonFlags.afterRollback(baton);
     }
 
     assertLastRowidIsSeven(baton);
@@ -247,7 +247,7 @@ class DeduplicatorTest extends OneDatabase {
   void orHasOnlyChangedOne() {
     rig.run(database, "INSERT INTO t (rowid) VALUES (7)");
     String baton = asked("", "UPDATE t SET rowid = 8");
-    asked(BatonMarks.afterRollback(baton), "UPDATE t SET rowid = changes()");
+    asked(BatonFlags.afterRollback(baton), "UPDATE t SET rowid = changes()");
 
     assertThat(rig.number(database, "SELECT rowid FROM t")).isOne();
   }
@@ -256,8 +256,8 @@ class DeduplicatorTest extends OneDatabase {
   void theLastRowidOutlivesALostTransaction() {
     String baton = asked(asked("", "INSERT INTO t (rowid) VALUES (7)"), "BEGIN");
 
-    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.lost(baton)));
-    assertThat(BatonMarks.afterRollback(asked("", "BEGIN"))).isEmpty();
+    assertLastRowidIsSeven(BatonFlags.afterRollback(BatonFlags.lost(baton)));
+    assertThat(BatonFlags.afterRollback(asked("", "BEGIN"))).isEmpty();
   }
 
   @Test
@@ -267,7 +267,7 @@ class DeduplicatorTest extends OneDatabase {
       baton = asked(rig.open(database, "INSERT INTO t (rowid) VALUES (7)").setIdempotencyKey("k"));
     }
 
-    assertLastRowidIsSeven(BatonMarks.afterRollback(baton));
+    assertLastRowidIsSeven(BatonFlags.afterRollback(baton));
   }
 
   @Test
@@ -275,9 +275,9 @@ class DeduplicatorTest extends OneDatabase {
     Query.Builder stores = rig.open(database, "INSERT INTO t (rowid) VALUES (7)");
     stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
     String baton = asked(stores);
-    assertThat(baton).doesNotStartWith(BatonMarks.TRACKED_START);
+    assertThat(baton).doesNotStartWith(BatonFlags.TRACKED_START);
 
-    baton = BatonMarks.afterRollback(asked(baton, "PRAGMA foreign_keys = OFF"));
+    baton = BatonFlags.afterRollback(asked(baton, "PRAGMA foreign_keys = OFF"));
     assertThat(foreignKeys(baton)).isZero();
     assertLastRowidIsSeven(baton);
   }
@@ -288,7 +288,7 @@ class DeduplicatorTest extends OneDatabase {
     stores.addRequestsBuilder().getStoreSqlBuilder().setSqlId(1).setSql(COUNT);
     String baton = asked(asked(stores), "BEGIN");
 
-    assertLastRowidIsSeven(BatonMarks.afterRollback(BatonMarks.lost(baton)));
+    assertLastRowidIsSeven(BatonFlags.afterRollback(BatonFlags.lost(baton)));
   }
 
   private void assertLastRowidIsSeven(String baton) {
@@ -438,8 +438,8 @@ class DeduplicatorTest extends OneDatabase {
         firstHadItToo ? keyed("PRAGMA foreign_keys = OFF", INSERT) : keyed(INSERT).setBaton(lax);
     String baton = rig.run(asking(repeat)).getBaton();
 
-    assertThat(baton).matches(it -> BatonMarks.in(it).isInAutocommit());
-    for (String next : List.of(baton, BatonMarks.afterRollback(baton))) {
+    assertThat(baton).matches(it -> BatonFlags.in(it).isInAutocommit());
+    for (String next : List.of(baton, BatonFlags.afterRollback(baton))) {
       assertThat(foreignKeys(next)).isZero();
     }
     assertThat(rig.number(database, COUNT)).isOne();
@@ -490,9 +490,9 @@ class DeduplicatorTest extends OneDatabase {
     String plain = rig.run(rig.open(database, "BEGIN")).getBaton();
     restartAll();
 
-    assertThat(foreignKeys(BatonMarks.afterRollback(lax))).isZero();
-    assertSpent(database, BatonMarks.afterRollback(tied));
-    assertThat(BatonMarks.afterRollback(plain)).isEmpty();
+    assertThat(foreignKeys(BatonFlags.afterRollback(lax))).isZero();
+    assertSpent(database, BatonFlags.afterRollback(tied));
+    assertThat(BatonFlags.afterRollback(plain)).isEmpty();
   }
 
   private Query.Builder keyed(String... statements) {

@@ -7,33 +7,33 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
 import dev.flotilla.host.OneDatabase;
-import dev.flotilla.wire.pages.DateMark;
+import dev.flotilla.wire.pages.DateAnchor;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** What date marks cost while the clocks are right. */
+/** What date anchors cost while the clocks are right. */
 class DateLogTest extends OneDatabase {
   @Test
-  void anIdleShardLogsNoMarkOnceItsHistoryHasExpired() {
+  void anIdleShardLogsNoAnchorOnceItsHistoryHasExpired() {
     world.runFor(HISTORY.multipliedBy(2));
-    List<DateMark> before = marksAt("a");
+    List<DateAnchor> before = anchorsAt("a");
     world.runFor(HISTORY);
     world.await(rig.handOver("a"));
     world.runFor(HISTORY);
 
     String leader = HOSTS.stream().filter(rig::leads).findAny().orElseThrow();
-    assertThat(marksAt(leader)).isNotEmpty().isEqualTo(before);
+    assertThat(anchorsAt(leader)).isNotEmpty().isEqualTo(before);
   }
 
   @Test
-  void commitsLogNoMarks() {
-    world.runUntil(() -> !marksAt("a").isEmpty());
-    List<DateMark> before = marksAt("a");
+  void commitsLogNoAnchors() {
+    world.runUntil(() -> !anchorsAt("a").isEmpty());
+    List<DateAnchor> before = anchorsAt("a");
     rig.run(database, INSERT);
     rig.run(database, INSERT);
 
-    assertThat(marksAt("a")).isNotEmpty().isEqualTo(before);
+    assertThat(anchorsAt("a")).isNotEmpty().isEqualTo(before);
   }
 
   @Test
@@ -61,7 +61,7 @@ class DateLogTest extends OneDatabase {
     assertThat(rig.describe(database).getHistoryFromMillis()).isGreaterThan(floorMillis);
   }
 
-  private List<DateMark> marksAt(String leader) {
-    return List.copyOf(rig.summary(leader).getDateMarksList());
+  private List<DateAnchor> anchorsAt(String leader) {
+    return List.copyOf(rig.summary(leader).getDateAnchorsList());
   }
 }

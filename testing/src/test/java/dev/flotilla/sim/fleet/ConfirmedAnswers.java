@@ -14,8 +14,8 @@ import dev.flotilla.wire.raft.LeaderAcks;
 import dev.flotilla.wire.raft.RaftMessage;
 import dev.flotilla.wire.read.Heard;
 import dev.flotilla.wire.read.Inquiry;
-import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.Summons;
+import dev.flotilla.wire.read.ReadIndexRequest;
+import dev.flotilla.wire.read.WitnessRequest;
 import dev.flotilla.wire.shard.Query;
 import java.util.HashMap;
 import java.util.Map;
@@ -39,7 +39,7 @@ final class ConfirmedAnswers {
   private final Map<Term, String> leaders = new HashMap<>();
   private final SetMultimap<Member, CastVote> votes = HashMultimap.create();
   private final SetMultimap<String, Integer> shardsByAsker = HashMultimap.create();
-  private final SetMultimap<Ends, Summons> summonses = HashMultimap.create();
+  private final SetMultimap<Ends, WitnessRequest> ackRequests = HashMultimap.create();
   private final Map<Integer, Long> lastWordNanos = new HashMap<>();
 
   private final SetMultimap<String, Integer> shardsByInquirer = HashMultimap.create();
@@ -88,12 +88,12 @@ final class ConfirmedAnswers {
         }
       }
       case Query query when query.hasLeaderAck() -> onVouchedQuery(message, query);
-      case Question question when question.getLeaderAck().getTerm() != 0 ->
-          onWord(question.getRoute().getShard());
-      case Summons summons when !message.to().equals(summons.getLeader()) ->
-          summonses.put(new Ends(message.from(), message.to()), summons);
+      case ReadIndexRequest request when request.getLeaderAck().getTerm() != 0 ->
+          onWord(request.getRoute().getShard());
+      case WitnessRequest ackRequest when !message.to().equals(ackRequest.getLeader()) ->
+          ackRequests.put(new Ends(message.from(), message.to()), ackRequest);
       case LeaderAck ack ->
-          summonses.get(new Ends(message.to(), message.from())).stream()
+          ackRequests.get(new Ends(message.to(), message.from())).stream()
               .filter(it -> isTrue(message.from(), it.getLeader(), it.getShard(), ack))
               .forEach(it -> onWord(it.getShard()));
       case Inquiry inquiry -> shardsByInquirer.put(message.from(), inquiry.getRoute().getShard());

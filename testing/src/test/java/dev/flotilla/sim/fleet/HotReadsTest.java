@@ -9,7 +9,7 @@ import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.hrana.Typed;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
@@ -193,13 +193,13 @@ class HotReadsTest extends ReadRig {
     heat();
     Queries.Caller socket = Queries.Caller.onWebSocket(() -> true);
 
-    assertThat(open(socket, COUNT).getBaton()).isEqualTo(BatonMarks.UNUSED);
-    assertThat(open(socket, "BEGIN", COUNT, "COMMIT").getBaton()).isEqualTo(BatonMarks.UNUSED);
-    assertThat(open(socket, "BEGIN", COUNT).getBaton()).isNotIn("", BatonMarks.UNUSED);
+    assertThat(open(socket, COUNT).getBaton()).isEqualTo(BatonFlags.UNUSED);
+    assertThat(open(socket, "BEGIN", COUNT, "COMMIT").getBaton()).isEqualTo(BatonFlags.UNUSED);
+    assertThat(open(socket, "BEGIN", COUNT).getBaton()).isNotIn("", BatonFlags.UNUSED);
     assertThat(open(socket, "BEGIN", "SELECT nothing", "COMMIT").getBaton())
-        .isNotIn("", BatonMarks.UNUSED);
+        .isNotIn("", BatonFlags.UNUSED);
     assertThat(open(new Queries.Caller("", () -> true), COUNT).getBaton())
-        .isNotIn("", BatonMarks.UNUSED);
+        .isNotIn("", BatonFlags.UNUSED);
   }
 
   @Test
@@ -313,7 +313,7 @@ class HotReadsTest extends ReadRig {
     heat();
     var passedOn = near.context().metrics().counter("flotilla.reads.passed.on");
     double before = passedOn.count();
-    delayQuestions();
+    delayRequests();
     world.runFor(ofSeconds(5));
 
     assertThat(passedOn.count()).as("reads passed on").isEqualTo(before);
@@ -323,7 +323,7 @@ class HotReadsTest extends ReadRig {
   @Test
   void andRefusesTheReadsThatItHasNoRoomToKeep() {
     heat();
-    delayQuestions();
+    delayRequests();
     world.runFor(ofMillis(100));
     for (int millis = 0; millis < 90; millis++) {
       for (int i = 0; i < 100; i++) {
@@ -337,11 +337,11 @@ class HotReadsTest extends ReadRig {
     assertThat(fromCopy(COUNT)).isOne();
   }
 
-  private void delayQuestions() {
+  private void delayRequests() {
     // The network draws a message's delay right after it has shown that message.
     AtomicBoolean isLate = new AtomicBoolean();
-    var questions = List.of(ReadCalls.ASK, ReadCalls.ASK_QUICKLY);
-    world.network().observe(it -> isLate.set(questions.contains(it.method()) && !it.isAnswer()));
+    var requests = List.of(ReadCalls.ASK, ReadCalls.ASK_QUICKLY);
+    world.network().observe(it -> isLate.set(requests.contains(it.method()) && !it.isAnswer()));
     world.network().setLatency((_, _) -> ofMillis(isLate.get() ? 1_100 : 1).toNanos());
   }
 

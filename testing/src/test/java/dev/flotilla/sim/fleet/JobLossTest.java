@@ -9,7 +9,7 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTarget;
-import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.MigrationsQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.ResultsQuery;
 import dev.flotilla.wire.job.TargetState;
@@ -80,7 +80,7 @@ class JobLossTest extends JobsRig {
     world
         .network()
         .observe(it -> {
-          if (it.body() instanceof MarksQuery asked && asked.getRef().equals(lost.getRef())) {
+          if (it.body() instanceof MigrationsQuery asked && asked.getRef().equals(lost.getRef())) {
             asked.getTargetsList().forEach(target -> checked.add(target.getName()));
           }
         });
@@ -104,7 +104,7 @@ class JobLossTest extends JobsRig {
     world
         .network()
         .dropIf(it ->
-            it.body() instanceof MarksQuery asked
+            it.body() instanceof MigrationsQuery asked
                 && setBack.stream()
                     .anyMatch(database -> database.getRoute().getShard() == asked.getShard()));
     JobRecord job = call(JobCalls.LIST, lost.getRef()).getJobs(0);
@@ -121,7 +121,7 @@ class JobLossTest extends JobsRig {
   void aCheckThatOutlivesItsJobLeavesTheNextOfThatIdAlone() {
     NewJob.Builder idle = keyed("").toBuilder().setTerms(READ_ONLY);
     idle.getSelectionBuilder().setByName(true);
-    world.network().dropIf(it -> it.method().equals(JobCalls.MARKS));
+    world.network().dropIf(it -> it.method().equals(JobCalls.MIGRATIONS));
     for (int later = 1; later < 100; later++) {
       call(JobCalls.CREATE, idle.build());
     }

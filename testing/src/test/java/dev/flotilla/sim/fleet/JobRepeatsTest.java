@@ -13,7 +13,7 @@ import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.JobStatus;
 import dev.flotilla.wire.job.JobTargets;
-import dev.flotilla.wire.job.MarksQuery;
+import dev.flotilla.wire.job.MigrationsQuery;
 import dev.flotilla.wire.job.NewJob;
 import dev.flotilla.wire.job.TargetState;
 import java.time.Instant;
@@ -156,14 +156,14 @@ class JobRepeatsTest extends JobsRig {
   /** What the ledger asks after a shard's restore. */
   private TargetState recheck(Database database, JobRecord job, long incarnation) {
     Route route = database.getRoute();
-    MarksQuery.Builder check =
-        MarksQuery.newBuilder()
+    MigrationsQuery.Builder check =
+        MigrationsQuery.newBuilder()
             .setRef(job.getRef())
             .setIncarnation(incarnation)
             .setShard(route.getShard());
     check.addTargetsBuilder().setRoute(route);
     var found =
-        edge().shards().call(route.getShard(), JobCalls.MARKS, check.build(), Fleet.PATIENCE);
+        edge().shards().call(route.getShard(), JobCalls.MIGRATIONS, check.build(), Fleet.PATIENCE);
     return world.await(found).getTargets(0).getState();
   }
 

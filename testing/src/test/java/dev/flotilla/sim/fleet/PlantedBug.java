@@ -92,7 +92,7 @@ enum PlantedBug {
   READ_SKIPS_ITS_BARRIER("raft/driver/Confirmations", "leading.isOwnQuorum()", "true"),
   READ_PASSES_A_FAILED_BARRIER("host/read/ReadBarriers", "!hasPassed", "false"),
   READ_IGNORES_A_STOPPED_OBJECT("object/session/StoredView", "database.stopped == null", "true"),
-  READ_JOINS_A_QUESTION_ALREADY_SENT(
+  READ_JOINS_A_REQUEST_ALREADY_SENT(
       "host/read/ReadCopy", "new Waiter(lastAsked + 1,", "new Waiter(lastAnswered + 1,"),
   COPY_KEEPS_AN_OLD_PAGE(
       "host/read/CopyPages",
@@ -103,23 +103,24 @@ enum PlantedBug {
       "host/read/ReadCopy",
       "_ -> onFailure());",
       "failure -> { if (latest() != null && failure.code().httpStatus() == 404) { isAskingPlainly ="
-          + " false; onNews(number, news().toBuilder().clearCommits().clearStartsOver().build()); }"
-          + " else { onFailure(); } });"),
+          + " false; onUpdate(number,"
+          + " update().toBuilder().clearCommits().clearStartsOver().build()); } else { onFailure();"
+          + " } });"),
   COPY_IGNORES_A_ROTATION(
       "host/read/ReadEngine", "!node.host.admits(call.grant, view.record())", "false"),
-  QUICK_QUESTION_IGNORES_ITS_WITNESS(
-      "host/read/QuickQuestions",
-      "summon(witness, summons), QuickQuestions::check",
-      "completedFuture(summons), (answer, _) -> answer.getNews()"),
-  QUESTION_IS_NOT_CONFIRMED(
+  QUICK_REQUEST_IGNORES_ITS_WITNESS(
+      "host/read/QuickReadIndex",
+      "askWitness(witness, ackRequest), QuickReadIndex::check",
+      "completedFuture(ackRequest), (answer, _) -> answer.getUpdate()"),
+  REQUEST_IS_NOT_CONFIRMED(
       "host/read/HotDatabases",
-      "leader.replica().isConfirmedBy(copy, question.getLeaderAck())",
+      "leader.replica().isConfirmedBy(copy, request.getLeaderAck())",
       "true"),
   OUTPOST_SHOWS_A_HIDDEN_PAGE("host/read/CopyView", "content.hidden.hides(number)", "false"),
   OUTPOST_KEEPS_SQLITES_CACHE(
       "host/read/Copy",
       "new CopyView.Content(node.contentIds.getAsLong(), content.schema,",
-      "new CopyView.Content(news.getVersion() == last.getVersion() ? content.id :"
+      "new CopyView.Content(update.getVersion() == last.getVersion() ? content.id :"
           + " node.contentIds.getAsLong(), content.schema,"),
   /** One region can then see a write before another has heard of it. */
   OUTPOST_OF_ONE_REGION_IS_ENOUGH(
@@ -137,7 +138,7 @@ enum PlantedBug {
   OUTPOST_OUTLIVES_A_MOVE(
       "host/move/CutOver", "farReads.withdraw(sequence)", "completedFuture(null)"),
   OUTPOST_OUTLIVES_ITS_LEADER("host/query/Leadership", "farReads.start();", ""),
-  OUTPOST_IGNORES_THE_SECOND_HOSTS_NEWS(
+  OUTPOST_IGNORES_THE_SECOND_HOSTS_UPDATE(
       "host/read/OutpostCopy", "announced.reaching(heard.getAnnounced())", "announced.reaching(0)"),
   OUTPOST_TRUSTS_ONE_CLOCK("host/read/OutpostCopy", "return hasLease() ?", "return !isWithdrawn ?"),
   OUTPOST_IS_DROPPED_EARLY(
@@ -182,7 +183,7 @@ enum PlantedBug {
       "object/DatabaseObject",
       "request.firstCommit <= lastVersion ? Replies.unknown(cause) : cause",
       "cause"),
-  STALE_SNAPSHOT_WRITES("object/session/SessionView", "snapshot != latest", "false"),
+  STALE_SNAPSHOT_WRITES("object/session/ReadWriteSession", "snapshot != latest", "false"),
   DRAFT_STANDS_ON_AN_OLD_HEAD(
       "object/Engine", "lock.tryTake(draft, draft.base)", "lock.tryTake(draft, pages.head())"),
   DRAFT_PASSES_A_HELD_LOCK(

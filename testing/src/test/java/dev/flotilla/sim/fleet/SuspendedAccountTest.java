@@ -27,7 +27,7 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.job.JobRecord;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.shard.Grant;
-import dev.flotilla.wire.usage.QuotaNews;
+import dev.flotilla.wire.usage.QuotaUpdates;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -153,7 +153,7 @@ class SuspendedAccountTest extends JobsRig {
     world
         .network()
         .dropIf(it ->
-            it.body() instanceof QuotaNews
+            it.body() instanceof QuotaUpdates
                 && it.to().equals(leader)
                 && !it.from().equals(relay.name()));
     setSuspended(true);
@@ -207,7 +207,7 @@ class SuspendedAccountTest extends JobsRig {
     world.network().cut(leader, coordinator().name());
     world.network().cut(coordinator().name(), leader);
     // Its relay would still bring the news.
-    world.network().dropIf(it -> it.body() instanceof QuotaNews && it.to().equals(leader));
+    world.network().dropIf(it -> it.body() instanceof QuotaUpdates && it.to().equals(leader));
     setSuspended(true);
 
     CompletableFuture<?> export = export(route);
@@ -247,7 +247,7 @@ class SuspendedAccountTest extends JobsRig {
     world.await(query.get());
     world.network().cut(leader, coordinator().name());
     world.network().cut(coordinator().name(), leader);
-    world.network().dropIf(it -> it.body() instanceof QuotaNews && it.to().equals(leader));
+    world.network().dropIf(it -> it.body() instanceof QuotaUpdates && it.to().equals(leader));
     setSuspended(true);
     assertForbidden(edge().queries().checkToken(access));
 

@@ -2,7 +2,7 @@ package dev.flotilla.edge.api.hrana;
 
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.LostTransaction;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -32,8 +32,8 @@ final class FailedCommit {
 
   /** Its error, unless SQLite would keep the transaction open for another try. */
   static Optional<SqlError> in(Buffer requests, Buffer answer) {
-    BatonMarks marks = BatonMarks.in(EncodedResult.batonIn(answer));
-    if (marks.tracking() != BatonMarks.Tracking.IN_TRANSACTION
+    BatonFlags flags = BatonFlags.in(EncodedResult.batonIn(answer));
+    if (flags.tracking() != BatonFlags.Tracking.IN_TRANSACTION
         || requests.size() > MAX_REQUEST_BYTES
         || !onlyCommits(requests)) {
       return Optional.empty();

@@ -6,7 +6,7 @@ import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.JsonEncoding;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -106,7 +106,7 @@ final class LibsqlClient {
     }
     byte[] name = new byte[NAME_BYTES];
     context.random().nextBytes(name);
-    return BatonMarks.inAutocommit(/* hasKeysOff= */ true, /* isTied= */ false, /* isNew= */ true)
+    return BatonFlags.inAutocommit(/* hasKeysOff= */ true, /* isTied= */ false, /* isNew= */ true)
         .baton(Baton.newBuilder().setSecret(ByteString.copyFrom(name)).build());
   }
 
@@ -184,14 +184,14 @@ final class LibsqlClient {
 
   /** That of a transaction or a tied stream does not, after a cursor or a description. */
   private static boolean tellsSetting(String baton) {
-    Baton parsed = BatonMarks.parse(baton);
-    return parsed.hasState() || (BatonMarks.in(baton).isTracked() && !parsed.getSecret().isEmpty());
+    Baton parsed = BatonFlags.parse(baton);
+    return parsed.hasState() || (BatonFlags.in(baton).isTracked() && !parsed.getSecret().isEmpty());
   }
 
   /** A tied stream has it only in its bequest. */
   private static boolean hasKeysOffIn(String baton) {
-    return BatonMarks.carriesKeysOff(baton)
-        || BatonMarks.parse(baton).getBequest().getForeignKeysOff();
+    return BatonFlags.carriesKeysOff(baton)
+        || BatonFlags.parse(baton).getBequest().getForeignKeysOff();
   }
 
   /** It has each statement described before it runs it. */
@@ -204,7 +204,7 @@ final class LibsqlClient {
 
   /** It stores no SQL, which is the only other context that a baton can have. */
   static boolean isInTransaction(String baton) {
-    return BatonMarks.parse(baton).getContext() != 0;
+    return BatonFlags.parse(baton).getContext() != 0;
   }
 
   /** Whether a new stream would have the setting of that baton's. */

@@ -14,7 +14,7 @@ import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.hrana.Output;
 import dev.flotilla.limits.Tenant;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -64,13 +64,13 @@ public final class QueryBodies {
         .whenComplete((_, _) -> onDecoded.run())
         .thenApply(baton -> {
           String current = TrackedTransactions.current(baton, caller.idempotencyKey(), requests);
-          if (BatonMarks.awaitsEnd(baton)) {
+          if (BatonFlags.awaitsEnd(baton)) {
             closeIfLeft(endpoint, baton, current);
           }
           return current;
         })
         .thenCompose(baton ->
-            BatonMarks.in(baton).isLost()
+            BatonFlags.in(baton).isLost()
                     && QueryShortcut.takes(endpoint.format())
                     && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
                 ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
@@ -83,7 +83,7 @@ public final class QueryBodies {
       @Nullable LibsqlClient libsql,
       String baton,
       Buffer requests) {
-    String own = QueryShortcut.takes(endpoint.format()) ? BatonMarks.original(baton) : baton;
+    String own = QueryShortcut.takes(endpoint.format()) ? BatonFlags.original(baton) : baton;
     String sent = libsql != null && baton.isEmpty() ? libsql.firstBaton() : own;
     Buffer adapted = libsql == null ? requests : libsql.adapt(own, requests);
     return budget
@@ -125,7 +125,7 @@ public final class QueryBodies {
         .run(endpoint.access(), baton, FailedCommit.rollback(), Queries.THE_EDGE)
         .handle((rolledBack, _) -> {
           String last = rolledBack == null ? baton : EncodedResult.batonIn(rolledBack.answer());
-          Buffer answer = LostTransaction.answer(requests, error, BatonMarks.lost(last));
+          Buffer answer = LostTransaction.answer(requests, error, BatonFlags.lost(last));
           return new Queries.Result(result.database(), result.servedBy(), answer);
         });
   }
@@ -146,7 +146,7 @@ public final class QueryBodies {
       Buffer requests,
       Failure expired) {
     if (LibsqlClient.isInTransaction(baton)) {
-      return refuse(endpoint, BatonMarks.lost(baton), requests, expired);
+      return refuse(endpoint, BatonFlags.lost(baton), requests, expired);
     }
     if (LibsqlClient.onlyDescribes(requests) && libsql.canDoWithout(baton)) {
       return run(endpoint, caller, libsql, "", requests);
@@ -165,7 +165,7 @@ public final class QueryBodies {
   private CompletableFuture<Response> refuse(
       QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
-    if (BatonMarks.in(baton).isLost() ? BatonMarks.awaitsEnd(baton) : !baton.isEmpty()) {
+    if (BatonFlags.in(baton).isLost() ? BatonFlags.awaitsEnd(baton) : !baton.isEmpty()) {
       closeIfLeft(endpoint, baton, EncodedResult.batonIn(answer));
     }
     return budget.encode(
@@ -174,8 +174,8 @@ public final class QueryBodies {
 
   /** Once the client has ended a lost transaction, its host need not keep the lock any longer. */
   private void closeIfLeft(QueryEndpoint endpoint, String baton, String next) {
-    if (!BatonMarks.awaitsEnd(next)) {
-      clientLoop.close(endpoint.access(), BatonMarks.original(baton));
+    if (!BatonFlags.awaitsEnd(next)) {
+      clientLoop.close(endpoint.access(), BatonFlags.original(baton));
     }
   }
 

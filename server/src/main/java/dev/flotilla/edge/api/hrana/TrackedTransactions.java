@@ -9,8 +9,8 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.object.port.PipelinePeek;
-import dev.flotilla.protocol.BatonMarks;
-import dev.flotilla.protocol.BatonMarks.Tracking;
+import dev.flotilla.protocol.BatonFlags;
+import dev.flotilla.protocol.BatonFlags.Tracking;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -33,7 +33,7 @@ import java.util.regex.Pattern;
  */
 final class TrackedTransactions {
   private static final String OPENING = "{\"baton\":\"";
-  private static final byte[] START = (OPENING + BatonMarks.TRACKED_START).getBytes(US_ASCII);
+  private static final byte[] START = (OPENING + BatonFlags.TRACKED_START).getBytes(US_ASCII);
   private static final Pattern BATON = Pattern.compile(Pattern.quote(OPENING) + "([\\w.-]+)\"");
   private static final int MAX_START_BYTES = 256;
 
@@ -57,12 +57,12 @@ final class TrackedTransactions {
    * and from a {@code ROLLBACK}, whose errors an app ignores.
    */
   static boolean covers(String baton, Buffer requests, Failure failure) {
-    BatonMarks marks = BatonMarks.in(baton);
-    if (!marks.isTracked() || !mayPass(failure) || isTooMinor(baton, failure)) {
+    BatonFlags flags = BatonFlags.in(baton);
+    if (!flags.isTracked() || !mayPass(failure) || isTooMinor(baton, failure)) {
       return false;
     }
     PipelinePeek peek = new PipelinePeek();
-    boolean isNews = marks.isInAutocommit() && failure.code() == Code.STREAM_EXPIRED;
+    boolean isNews = flags.isInAutocommit() && failure.code() == Code.STREAM_EXPIRED;
     return peek.asksAutocommit(requests)
         && (!isNews
             || peek.onlyAsksAutocommit(requests)
@@ -74,11 +74,11 @@ final class TrackedTransactions {
    * behind.
    */
   static String current(String baton, String key, Buffer requests) {
-    return BatonMarks.isAfterFailedCommit(baton)
+    return BatonFlags.isAfterFailedCommit(baton)
             && !isRepeat(baton, key, requests)
             && !LostTransaction.beginsWithRollback(requests)
             && !new PipelinePeek().onlyAsksAutocommit(requests)
-        ? BatonMarks.afterRollback(baton)
+        ? BatonFlags.afterRollback(baton)
         : baton;
   }
 
@@ -90,7 +90,7 @@ final class TrackedTransactions {
             .setCode(failure.code().forClients().name())
             .build();
     return LostTransaction.answer(
-        requests, error, isInTransaction(baton) ? BatonMarks.lost(baton) : baton);
+        requests, error, isInTransaction(baton) ? BatonFlags.lost(baton) : baton);
   }
 
   /**
@@ -100,16 +100,16 @@ final class TrackedTransactions {
   static String batonAfter(String baton, String key, Buffer requests, Failure failure) {
     return key.isEmpty() || !failure.mayHaveApplied() || !isInTransaction(baton)
         ? baton
-        : BatonMarks.lostTo(hash(key, requests), baton);
+        : BatonFlags.lostTo(hash(key, requests), baton);
   }
 
   /** Whether a lost transaction's baton comes with the very request that it names. */
   static boolean isRepeat(String baton, String key, Buffer requests) {
-    return !key.isEmpty() && BatonMarks.names(baton, hash(key, requests));
+    return !key.isEmpty() && BatonFlags.names(baton, hash(key, requests));
   }
 
   private static boolean isInTransaction(String baton) {
-    return BatonMarks.in(baton).tracking() == Tracking.IN_TRANSACTION;
+    return BatonFlags.in(baton).tracking() == Tracking.IN_TRANSACTION;
   }
 
   private static HashCode hash(String key, Buffer requests) {
@@ -135,7 +135,7 @@ final class TrackedTransactions {
     Buffer requests = new Buffer();
     try {
       format.read(body, requests);
-      if (!BatonMarks.in(baton.group(1)).isLost() && !covers(baton.group(1), requests, failure)) {
+      if (!BatonFlags.in(baton.group(1)).isLost() && !covers(baton.group(1), requests, failure)) {
         return Optional.empty();
       }
     } catch (Failure malformedOrPartial) {
@@ -156,7 +156,7 @@ final class TrackedTransactions {
    * A stream with only a last rowid and counts to lose gets the HTTP errors that invite no repeat.
    */
   private static boolean isTooMinor(String baton, Failure failure) {
-    return BatonMarks.in(baton).equals(BatonMarks.of(Tracking.AUTOCOMMIT))
+    return BatonFlags.in(baton).equals(BatonFlags.of(Tracking.AUTOCOMMIT))
         && failure.code().httpStatus() < Code.OVERLOADED.httpStatus();
   }
 

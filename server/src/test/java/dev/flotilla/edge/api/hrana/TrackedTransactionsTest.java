@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.util.HashSet;
@@ -148,7 +148,7 @@ class TrackedTransactionsTest {
   /** An error handler sends it, and must ignore its error, since no transaction may be open. */
   @Test
   void andARollbackDoesNotUseThatNewsUp() {
-    String dead = BatonMarks.afterRollback("t.a.k.s.open");
+    String dead = BatonFlags.afterRollback("t.a.k.s.open");
     rig.peers.queryFailure = Optional.of(Code.STREAM_EXPIRED.because("gone"));
 
     assertThat(post(script(dead, "ROLLBACK")).json().path("baton").asText()).isEqualTo(dead);

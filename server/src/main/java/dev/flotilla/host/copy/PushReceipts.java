@@ -14,7 +14,7 @@ import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.error.SqliteException;
-import dev.flotilla.sqlite.metadata.WriterMark;
+import dev.flotilla.sqlite.metadata.WriterVersion;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Map;
@@ -25,11 +25,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
- * Puts the table {@link Push#MARKS} into a content of a database.
+ * Puts the table {@link Push#RECEIPTS} into a content of a database.
  *
  * <p>It blocks, on a thread for SQL.
  */
-public final class PushMarks {
+public final class PushReceipts {
 
   private static final int STATEMENT_CHARS = 64 << 10;
 
@@ -40,10 +40,10 @@ public final class PushMarks {
   private final RemoteFile content;
   private final ScratchBounds bounds;
 
-  public PushMarks(Sqlite library, RemoteFile content, BooleanSupplier isOverdue) {
+  public PushReceipts(Sqlite library, RemoteFile content, BooleanSupplier isOverdue) {
     this.library = library;
     this.content = content;
-    this.bounds = new ScratchBounds("the schema or the table " + Push.MARKS, isOverdue);
+    this.bounds = new ScratchBounds("the schema or the table " + Push.RECEIPTS, isOverdue);
   }
 
   /** A quick look at the schema, for any thread. */
@@ -58,7 +58,7 @@ public final class PushMarks {
               1,
               row ->
                   found.compareAndSet(
-                      false, ISO_8859_1.decode(row).toString().contains(Push.MARKS)));
+                      false, ISO_8859_1.decode(row).toString().contains(Push.RECEIPTS)));
     } catch (IndexOutOfBoundsException | IllegalArgumentException | BufferUnderflowException _) {
       // A restore is how the owner of a corrupt database mends it.
       return false;
@@ -76,18 +76,18 @@ public final class PushMarks {
   }
 
   /**
-   * For a content that is to replace {@code current}. A replica whose mark went back would take
+   * For a content that is to replace {@code current}. A replica whose receipt went back would take
    * what it has pushed for unsent, and undo the restore. Empty if the content can stay as it is.
    */
   Optional<Patch> takeOver(RemoteFile current) {
     try (Connection from = library.open(bounds.of(current));
-        Statement marks =
+        Statement receipts =
             from.prepare(
                 // The rows with text are release 0.5.0's lists of applied changes.
                 "SELECT format('(%Q, %d, %d)', client_id, pull_gen, change_id) FROM "
-                    + Push.MARKS
+                    + Push.RECEIPTS
                     + " WHERE typeof(change_id) != 'text'")) {
-      return change(to -> copy(marks, to));
+      return change(to -> copy(receipts, to));
     } catch (SqliteException e) {
       // The table is corrupt or has been changed, so no push works on it either.
       return unchanged(e);
@@ -101,13 +101,13 @@ public final class PushMarks {
     return Optional.empty();
   }
 
-  private static void copy(Statement marks, Connection to) {
-    for (boolean hasRow = marks.step() == Statement.Step.ROW; hasRow; ) {
+  private static void copy(Statement receipts, Connection to) {
+    for (boolean hasRow = receipts.step() == Statement.Step.ROW; hasRow; ) {
       StringJoiner rows = new StringJoiner(", ");
       for (;
           hasRow && rows.length() < STATEMENT_CHARS;
-          hasRow = marks.step() == Statement.Step.ROW) {
-        rows.add(new String(marks.getText(0), UTF_8));
+          hasRow = receipts.step() == Statement.Step.ROW) {
+        rows.add(new String(receipts.getText(0), UTF_8));
       }
       to.updateUnchecked(
           """
@@ -115,18 +115,18 @@ public final class PushMarks {
           ON CONFLICT DO UPDATE SET pull_gen = excluded.pull_gen, change_id = excluded.change_id
           WHERE (pull_gen, change_id) IS NOT (excluded.pull_gen, excluded.change_id)
           """
-              .formatted(Push.MARKS, rows));
+              .formatted(Push.RECEIPTS, rows));
     }
   }
 
   private Optional<Patch> change(Consumer<Connection> fill) {
     int writer =
         content.size() == 0
-            ? WriterMark.of(library).value()
+            ? WriterVersion.of(library).value()
             : Header.writerVersion(content.page(1));
     try (Connection to = library.open(bounds.of(content))) {
       to.execute("BEGIN");
-      to.execute(Push.CREATE_MARKS);
+      to.execute(Push.CREATE_RECEIPTS);
       fill.accept(to);
       to.execute("COMMIT");
     }

@@ -10,11 +10,11 @@ import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.raft.LeaderAck;
-import dev.flotilla.wire.read.News;
-import dev.flotilla.wire.read.Question;
-import dev.flotilla.wire.read.QuickNews;
-import dev.flotilla.wire.read.QuickQuestion;
-import dev.flotilla.wire.read.Summons;
+import dev.flotilla.wire.read.CopyUpdate;
+import dev.flotilla.wire.read.QuickReadIndexReply;
+import dev.flotilla.wire.read.QuickReadIndexRequest;
+import dev.flotilla.wire.read.ReadIndexRequest;
+import dev.flotilla.wire.read.WitnessRequest;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -22,12 +22,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Asks a leader and one of its followers at the same time, and answers such questions. A plain one
- * waits for two turns of the leader's loop and one of a follower's, which are long on busy hosts.
- * These wait for part of one, and cost more packets.
+ * Sends and answers <em>quick</em> read-index requests, which go to a leader and to one of its
+ * followers at the same time. A plain request waits for two turns of the leader's loop and one of a
+ * follower's, which are long on busy hosts. Quick requests wait for part of one, and cost more
+ * packets.
  */
-final class QuickQuestions {
-  /** Unless a later question has been answered, its reads then get a plain one. */
+final class QuickReadIndex {
+  /** Unless a later request has been answered, its reads then get a plain one. */
   private static final Duration TIMEOUT = Duration.ofMillis(100);
 
   /** A witness that hangs holds a crowd up each time that it is tried. */
@@ -38,7 +39,7 @@ final class QuickQuestions {
   private final ReadHost host;
   private final Set<String> doubted = new HashSet<>();
 
-  QuickQuestions(NodeContext context, ReadHost host) {
+  QuickReadIndex(NodeContext context, ReadHost host) {
     this.context = context;
     this.network = context.network();
     this.host = host;
@@ -46,31 +47,34 @@ final class QuickQuestions {
 
   void serve() {
     network.serve(ReadCalls.ASK_QUICKLY, (copy, asked) -> reply(copy, answer(copy, asked)));
-    network.serve(ReadCalls.SUMMON, (copy, summons) -> reply(copy, leaderAck(summons)));
+    network.serve(ReadCalls.ASK_WITNESS, (copy, ackRequest) -> reply(copy, leaderAck(ackRequest)));
   }
 
-  /** Gives news that has every commit which was acknowledged before this call. */
-  CompletableFuture<News> ask(String leader, List<String> members, Question question) {
+  /** Gives an update that has every commit which was acknowledged before this call. */
+  CompletableFuture<CopyUpdate> ask(String leader, List<String> members, ReadIndexRequest request) {
     String witness = chooseWitness(leader, members);
     if (leader.isEmpty() || witness.isEmpty()) {
       return failedFuture(Code.UNAVAILABLE.because("this host knows nobody to ask"));
     }
-    QuickQuestion asked =
-        QuickQuestion.newBuilder().setQuestion(question).setWitness(witness).build();
-    Summons summons =
-        Summons.newBuilder().setShard(question.getRoute().getShard()).setLeader(leader).build();
-    CompletableFuture<News> news =
+    QuickReadIndexRequest asked =
+        QuickReadIndexRequest.newBuilder().setRequest(request).setWitness(witness).build();
+    WitnessRequest ackRequest =
+        WitnessRequest.newBuilder()
+            .setShard(request.getRoute().getShard())
+            .setLeader(leader)
+            .build();
+    CompletableFuture<CopyUpdate> update =
         network
             .call(leader, ReadCalls.ASK_QUICKLY, asked, TIMEOUT)
-            .thenCombine(summon(witness, summons), QuickQuestions::check);
+            .thenCombine(askWitness(witness, ackRequest), QuickReadIndex::check);
     network.flush(leader);
     network.flush(witness);
-    return news;
+    return update;
   }
 
-  private CompletableFuture<LeaderAck> summon(String witness, Summons summons) {
+  private CompletableFuture<LeaderAck> askWitness(String witness, WitnessRequest ackRequest) {
     return network
-        .call(witness, ReadCalls.SUMMON, summons, TIMEOUT)
+        .call(witness, ReadCalls.ASK_WITNESS, ackRequest, TIMEOUT)
         .whenComplete((_, thrown) -> {
           if (thrown != null && doubted.add(witness)) {
             context.loop().schedule(DOUBT, () -> doubted.remove(witness));
@@ -78,11 +82,11 @@ final class QuickQuestions {
         });
   }
 
-  private static News check(QuickNews answer, LeaderAck ack) {
+  private static CopyUpdate check(QuickReadIndexReply answer, LeaderAck ack) {
     if (!Replica.meets(ack, answer.getNeeded())) {
       throw Code.UNAVAILABLE.because("the witness does not follow that leader");
     }
-    return answer.getNews();
+    return answer.getUpdate();
   }
 
   private String chooseWitness(String leader, List<String> members) {
@@ -98,20 +102,20 @@ final class QuickQuestions {
     return near.isEmpty() ? "" : near.get(context.random().nextInt(near.size()));
   }
 
-  private QuickNews answer(String copy, QuickQuestion asked) {
-    Question question = asked.getQuestion();
-    HotDatabases led = host.leaderHere(question.getRoute().getShard(), question.getEra());
+  private QuickReadIndexReply answer(String copy, QuickReadIndexRequest asked) {
+    ReadIndexRequest request = asked.getRequest();
+    HotDatabases led = host.leaderHere(request.getRoute().getShard(), request.getEra());
     if (led == null) {
       throw Code.UNAVAILABLE.because("this host does not lead the shard");
     }
     return led.answerQuickly(copy, asked);
   }
 
-  private LeaderAck leaderAck(Summons summons) {
-    return host.leaderAck(summons.getShard(), summons.getLeader());
+  private LeaderAck leaderAck(WitnessRequest ackRequest) {
+    return host.leaderAck(ackRequest.getShard(), ackRequest.getLeader());
   }
 
-  /** It leaves ahead of the queries that this turn will run. */
+  /** The reply leaves ahead of the queries that this turn will run. */
   private <A> CompletableFuture<A> reply(String copy, A answer) {
     context.loop().execute(() -> network.flush(copy));
     return completedFuture(answer);

@@ -10,22 +10,22 @@ import java.util.Deque;
  * A node's idle connections. The one used last is used next, so it is in the processor's cache.
  * Thread-safe, but for {@link #close}.
  */
-public final class SessionViews {
+public final class ReadWriteSessions {
   private static final int MAX_IDLE = 512;
 
   private final Session.Factory sessions;
   private final TurnRunners workers;
   private final NodeContext context;
-  private final Deque<SessionView> idle = new ArrayDeque<>();
+  private final Deque<ReadWriteSession> idle = new ArrayDeque<>();
 
-  public SessionViews(Session.Factory sessions, TurnRunners workers, NodeContext context) {
+  public ReadWriteSessions(Session.Factory sessions, TurnRunners workers, NodeContext context) {
     this.sessions = sessions;
     this.workers = workers;
     this.context = context;
   }
 
-  public SessionView take(OpenDatabase database) {
-    SessionView connection;
+  public ReadWriteSession take(OpenDatabase database) {
+    ReadWriteSession connection;
     synchronized (idle) {
       connection = idle.pollLast();
     }
@@ -36,12 +36,12 @@ public final class SessionViews {
     return connection;
   }
 
-  SessionView open(OpenDatabase database) {
-    return new SessionView(sessions, context.background(), database);
+  ReadWriteSession open(OpenDatabase database) {
+    return new ReadWriteSession(sessions, context.background(), database);
   }
 
   /** Takes back one whose session has been reset. */
-  public void recycle(SessionView connection) {
+  public void recycle(ReadWriteSession connection) {
     synchronized (idle) {
       if (idle.size() < MAX_IDLE) {
         idle.addLast(connection);
@@ -50,7 +50,7 @@ public final class SessionViews {
   }
 
   /** On a worker, since it may have much to roll back. No turn may be running. */
-  public void close(SessionView connection) {
+  public void close(ReadWriteSession connection) {
     connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
     workers.of(connection.tenant()).execute(connection.session::close);
   }

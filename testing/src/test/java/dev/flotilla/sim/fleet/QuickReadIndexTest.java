@@ -15,7 +15,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** A crowd reads at a copy whose host is no member of the shard. A round trip takes 4 to 6 ms. */
-class QuickQuestionsTest extends ReadRig {
+class QuickReadIndexTest extends ReadRig {
   private static final Duration UNDER_TWO_TRIPS = ofMillis(8);
 
   private final List<String> members =
@@ -26,7 +26,7 @@ class QuickQuestionsTest extends ReadRig {
       fleet.edges().stream().filter(it -> !members.contains(it.name())).findFirst().orElseThrow();
   private final Machine follower = world.machine(members.getLast());
 
-  QuickQuestionsTest() {
+  QuickReadIndexTest() {
     super(new Globe(1, 7, 1, HOT_PER_SECOND));
   }
 
@@ -39,7 +39,7 @@ class QuickQuestionsTest extends ReadRig {
   }
 
   @Test
-  void aCrowdWaitsForOneRoundTripThoughAQuestionIsUnderWay() {
+  void aCrowdWaitsForOneRoundTripThoughARequestIsUnderWay() {
     send(copy, COUNT);
     world.runFor(ofMillis(2));
 

@@ -25,11 +25,12 @@ import java.util.List;
 
 /**
  * What each database has used during its stay in a data shard, hour by hour. The first change in an
- * hour stores a <em>mark</em>: the usage so far. So a database costs one put for each hour in which
- * it is used, and its usage at the start of any hour is its next mark, or else its present usage.
+ * hour stores a <em>sample</em>: the usage so far. So a database costs one put for each hour in
+ * which it is used, and its usage at the start of any hour is its next sample, or else its present
+ * usage.
  *
  * <pre>
- * u account sequence hour   Usage: a mark
+ * u account sequence hour   Usage: a sample
  * f account name/ sequence  Stay: the database has been deleted, or has moved away
  * L account hour            Usage: counts whose databases an override or a restore has forgotten
  * </pre>
@@ -39,7 +40,7 @@ import java.util.List;
  * <p>Nothing is stored until the shard has an hour, so entries of format 1 apply as they always
  * did.
  */
-public final class Stays {
+public final class HourlyUsage {
   /** A shard's first hour, which lasts until its members have agreed on the time. */
   public static final int UNKNOWN_HOUR = 1;
 
@@ -55,7 +56,7 @@ public final class Stays {
   /** From this format on, ended stays and folded usage have the id of their group. */
   private static final int FORMAT_WITH_GROUP_IDS = 6;
 
-  static final char MARK = 'u';
+  static final char SAMPLE = 'u';
   static final char ENDED = 'f';
   private static final char LOST = 'L';
 
@@ -68,7 +69,7 @@ public final class Stays {
   private int hourOfMonth;
   private int month;
 
-  Stays(View store, int shard, ObjectRecords records, SummaryOrBuilder summary) {
+  HourlyUsage(View store, int shard, ObjectRecords records, SummaryOrBuilder summary) {
     this.store = store;
     this.shard = shard;
     this.records = records;
@@ -81,7 +82,7 @@ public final class Stays {
   }
 
   /** Call it before anything changes the database's usage. After a freeze, nothing does. */
-  void mark(ObjectState object, Batch batch) {
+  void sample(ObjectState object, Batch batch) {
     int hour = summary.getHour();
     if (object.month < month() && summary.getFormat() >= FORMAT_WITH_MONTHS && !object.isFrozen()) {
       object.month = month();
@@ -92,14 +93,15 @@ public final class Stays {
         && !object.isFrozen()
         && !ObjectRecords.isTemplate(object.sequence)) {
       Usage sofar = of(object.toRecord()).getDatabase().getUsage();
-      batch.put(STATE, markKey(shard, object.account, object.sequence, hour), sofar.toByteArray());
+      batch.put(
+          STATE, sampleKey(shard, object.account, object.sequence, hour), sofar.toByteArray());
       object.lastHour = hour;
       records.markChanged(object);
     }
   }
 
   /**
-   * For a record that has been marked, and is about to be removed. One that has moved is frozen,
+   * For a record that has been sampled, and is about to be removed. One that has moved is frozen,
    * unless a restore or an override has lost the freeze.
    */
   void end(long index, ObjectRecord last, boolean hasMoved, Batch batch) {
@@ -163,8 +165,8 @@ public final class Stays {
       if (item.getStay().equals(Records.get(store, STATE, key, Stay.parser()))) {
         folded.add(item);
         batch.delete(STATE, key);
-        for (long hour : item.getMarksMap().keySet()) {
-          batch.delete(STATE, markKey(shard, item.getAccount(), sequence, hour));
+        for (long hour : item.getSamplesMap().keySet()) {
+          batch.delete(STATE, sampleKey(shard, item.getAccount(), sequence, hour));
         }
       }
     }
@@ -175,7 +177,7 @@ public final class Stays {
   Usage disinherit(Uncounted stay, Batch batch) {
     ObjectState object = records.state(stay.getSequence());
     if (object != null) {
-      mark(object, batch);
+      sample(object, batch);
       ObjectRecord record = object.toRecord();
       Usage moved = Usages.countsBeyond(record.getInherited(), stay.getInherited());
       if (record.hasInherited()) {
@@ -208,7 +210,7 @@ public final class Stays {
   }
 
   void forget(long account, Batch batch) {
-    for (char tag : List.of(MARK, ENDED, LOST, FoldedUsage.TAG)) {
+    for (char tag : List.of(SAMPLE, ENDED, LOST, FoldedUsage.TAG)) {
       Records.deleteAll(store, STATE, Shard.key(shard, tag).int64(account).bytes(), batch);
     }
   }
@@ -251,8 +253,8 @@ public final class Stays {
         .build();
   }
 
-  static byte[] markKey(int shard, long account, long sequence, long hour) {
-    return Shard.key(shard, MARK).int64(account).int64(sequence).int64(hour).bytes();
+  static byte[] sampleKey(int shard, long account, long sequence, long hour) {
+    return Shard.key(shard, SAMPLE).int64(account).int64(sequence).int64(hour).bytes();
   }
 
   /** The prefix of the account's ended stays: all, or those of one name. */

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * version, under its own commits. Nobody else sees those until the loop publishes them, so a turn
  * that has {@link #takeCommits handed none over} can be thrown away whole.
  */
-public final class SessionView implements Backing {
+public final class ReadWriteSession implements Backing {
   public static final long NO_SNAPSHOT = Long.MAX_VALUE;
 
   /**
@@ -101,7 +101,7 @@ public final class SessionView implements Backing {
   private boolean isNextCommitRestricted;
   private @Nullable DamagedPageException damage;
 
-  SessionView(Session.Factory sessions, Executor background, OpenDatabase database) {
+  ReadWriteSession(Session.Factory sessions, Executor background, OpenDatabase database) {
     this.background = background;
     this.database = database;
     this.base = database.pages.stored();

@@ -10,8 +10,8 @@ import dev.flotilla.sqlite.Sqlite;
  * listed. Release 0.3.0, in which no pattern matched a blob, added 500. Release 0.2.0 missed some
  * of what was computed, and left the plain version. No SQLite reads the field.
  */
-public record WriterMark(int value) {
-  /** From this level on, a mark can say {@link #areWordsChecked}. */
+public record WriterVersion(int value) {
+  /** From this level on, the field can say {@link #areWordsChecked}. */
   public static final int CHECKED_WORDS_LEVEL = 6;
 
   private static final int CHECKED_WITH_WORDS = 800;
@@ -20,12 +20,12 @@ public record WriterMark(int value) {
   private static final int CHECKED_BY_RELEASE_0_3 = 500;
   private static final int SQLITE_OF_RELEASE_0_2 = 3_054_001;
 
-  public static WriterMark of(Sqlite library) {
+  public static WriterVersion of(Sqlite library) {
     return of(library, Edition.NEWEST);
   }
 
-  public static WriterMark of(Sqlite library, Edition edition) {
-    return new WriterMark(
+  public static WriterVersion of(Sqlite library, Edition edition) {
+    return new WriterVersion(
         library.versionNumber() + (edition == Edition.FIRST ? CHECKED_BY_FIRST_EDITION : CHECKED));
   }
 
@@ -38,11 +38,11 @@ public record WriterMark(int value) {
     return added() == CHECKED_WITH_WORDS;
   }
 
-  /** Only a mark of the second edition can say so, and any other stays as it is. */
-  public WriterMark withWordsChecked(boolean areChecked) {
+  /** Only a value of the second edition can say so, and any other stays as it is. */
+  public WriterVersion withWordsChecked(boolean areChecked) {
     return edition() == Edition.FIRST
         ? this
-        : new WriterMark(version() + (areChecked ? CHECKED_WITH_WORDS : CHECKED));
+        : new WriterVersion(version() + (areChecked ? CHECKED_WITH_WORDS : CHECKED));
   }
 
   /** As SQLite writes it: 3,040,001 for 3.40.1. */

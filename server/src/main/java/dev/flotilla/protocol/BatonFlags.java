@@ -14,15 +14,15 @@ import java.util.regex.Pattern;
 /**
  * What the start of a baton tells an edge about its stream. The rest of a baton is its host's.
  *
- * <p>Each mark is written as a letter and a dot, in the order of these fields. Stored answers hold
+ * <p>Each flag is written as a letter and a dot, in the order of these fields. Stored answers hold
  * batons, so that text is a stored format, and only this class knows it.
  *
  * @param hasKeysOff the stream has {@code foreign_keys} off
  * @param isTied the stream has temporary tables or another setting, which tie it to a connection
  * @param holdsLock the stream has the write lock
- * @param isNew an edge has named the stream, and it has no state but these marks
+ * @param isNew an edge has named the stream, and it has no state but these flags
  */
-public record BatonMarks(
+public record BatonFlags(
     Tracking tracking, boolean hasKeysOff, boolean isTied, boolean holdsLock, boolean isNew) {
   /** What a client has been told, if it ends its requests by asking whether it is in autocommit. */
   public enum Tracking {
@@ -31,7 +31,7 @@ public record BatonMarks(
     IN_TRANSACTION(TRACKED_START),
     /** The stream is in no transaction, but has a setting or has changed rows. */
     AUTOCOMMIT(TRACKED_START + "a."),
-    /** The transaction has been lost. The other marks are those of its last baton. */
+    /** The transaction has been lost. The other flags are those of its last baton. */
     LOST(TRACKED_START + "lost.");
 
     private final String text;
@@ -44,7 +44,7 @@ public record BatonMarks(
   /** How every baton that {@link #isTracked} starts, for a look at a body that is not parsed. */
   public static final String TRACKED_START = "t.";
 
-  public static final BatonMarks NONE = of(Tracking.NONE);
+  public static final BatonFlags NONE = of(Tracking.NONE);
 
   /**
    * The baton of a stream that has only read, and that no host knows of. Only an edge that keeps
@@ -52,16 +52,16 @@ public record BatonMarks(
    */
   public static final String UNUSED = "unused";
 
-  /** The last of the marks, where an edge of 0.5.0 overlooks it. */
+  /** The last of the flags, where an edge of 0.5.0 overlooks it. */
   private static final String FAILED_COMMIT = "c.";
 
   private static final int NAME_BYTES = 18;
   private static final Pattern LOST_START =
       Pattern.compile("^" + Pattern.quote(Tracking.LOST.text) + "([0-9a-f]{16}\\.)?");
 
-  /** These marks say nothing else. */
-  public static BatonMarks of(Tracking tracking) {
-    return new BatonMarks(
+  /** These flags say nothing else. */
+  public static BatonFlags of(Tracking tracking) {
+    return new BatonFlags(
         tracking,
         /* hasKeysOff= */ false,
         /* isTied= */ false,
@@ -69,14 +69,14 @@ public record BatonMarks(
         /* isNew= */ false);
   }
 
-  public static BatonMarks inAutocommit(boolean hasKeysOff, boolean isTied, boolean isNew) {
-    return new BatonMarks(Tracking.AUTOCOMMIT, hasKeysOff, isTied, /* holdsLock= */ false, isNew);
+  public static BatonFlags inAutocommit(boolean hasKeysOff, boolean isTied, boolean isNew) {
+    return new BatonFlags(Tracking.AUTOCOMMIT, hasKeysOff, isTied, /* holdsLock= */ false, isNew);
   }
 
-  public static BatonMarks in(String baton) {
+  public static BatonFlags in(String baton) {
     return baton.indexOf('.') < 0
         ? NONE
-        : new BatonMarks(
+        : new BatonFlags(
             trackingIn(baton),
             has(baton, "k."),
             has(baton, "s."),
@@ -96,7 +96,7 @@ public record BatonMarks(
     return tracking == Tracking.LOST;
   }
 
-  /** The baton with these marks. */
+  /** The baton with these flags. */
   public String baton(Baton hostPart) {
     return before(Base64.getUrlEncoder().withoutPadding().encodeToString(hostPart.toByteArray()));
   }
@@ -156,8 +156,8 @@ public record BatonMarks(
     if (isAfterFailedCommit(baton) && in(original(baton)).isInAutocommit()) {
       return original(baton); // Its host has rolled the transaction back, and kept the stream.
     }
-    BatonMarks marks = in(baton);
-    if (marks.isTied) {
+    BatonFlags flags = in(baton);
+    if (flags.isTied) {
       return inAutocommit(/* hasKeysOff= */ false, /* isTied= */ true, /* isNew= */ false)
           .deadBaton();
     }
@@ -166,17 +166,17 @@ public record BatonMarks(
         ByteString.copyFrom(Hashing.sha256().hashString(baton, UTF_8).asBytes(), 0, NAME_BYTES);
     Baton.Builder next = Baton.newBuilder().setSecret(name);
     Baton last = parse(baton);
-    if (last.hasBequest() || (marks.isInAutocommit() && last.hasState())) {
+    if (last.hasBequest() || (flags.isInAutocommit() && last.hasState())) {
       next.setDatabase(last.getDatabase());
       next.setState(last.hasBequest() ? last.getBequest() : last.getState());
     }
-    return next.hasState() || marks.hasKeysOff
-        ? inAutocommit(marks.hasKeysOff, /* isTied= */ false, /* isNew= */ !next.hasState())
+    return next.hasState() || flags.hasKeysOff
+        ? inAutocommit(flags.hasKeysOff, /* isTied= */ false, /* isNew= */ !next.hasState())
             .baton(next.build())
         : "";
   }
 
-  /** Whether its stream has {@code foreign_keys} off, even if no mark says so. */
+  /** Whether its stream has {@code foreign_keys} off, even if no flag says so. */
   public static boolean carriesKeysOff(String baton) {
     return in(baton).hasKeysOff()
         || parse(baton).getState().getForeignKeysOff()
@@ -203,10 +203,10 @@ public record BatonMarks(
     return baton.startsWith(Tracking.IN_TRANSACTION.text) ? Tracking.IN_TRANSACTION : Tracking.NONE;
   }
 
-  private static boolean has(String baton, String mark) {
-    int at = baton.indexOf(mark);
+  private static boolean has(String baton, String flag) {
+    int at = baton.indexOf(flag);
     while (at > 0 && baton.charAt(at - 1) != '.') {
-      at = baton.indexOf(mark, at + 1);
+      at = baton.indexOf(flag, at + 1);
     }
     return at >= 0;
   }

@@ -21,7 +21,7 @@ import java.util.Optional;
  * commit. When a shard with no leader would hold the whole fleet back, what it lacks is therefore
  * said again at the log's end. The shard crosses the gap when it returns.
  */
-public final class DeliveryMarks {
+public final class DeliveryWatermarks {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration CLOCK_PERIOD = Duration.ofMinutes(1);
 
@@ -36,7 +36,7 @@ public final class DeliveryMarks {
   private boolean isClockDue;
   private boolean stopped;
 
-  DeliveryMarks(Epoch epoch, Sequencer sequencer) {
+  DeliveryWatermarks(Epoch epoch, Sequencer sequencer) {
     this.epoch = epoch;
     this.log = epoch.log;
     this.sequencer = sequencer;

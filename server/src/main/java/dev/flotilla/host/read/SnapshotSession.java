@@ -7,7 +7,7 @@ import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.pages.Header;
-import dev.flotilla.protocol.BatonMarks;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.SqlThread;
@@ -33,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * A session that runs one read after another, each on a view of any database. It cannot write, and
  * waits for no page. One thread uses it at a time.
  */
-final class ViewSession implements Backing {
+final class SnapshotSession implements Backing {
   enum Outcome {
     ANSWERED,
     NEEDS_WORKER,
@@ -42,7 +42,7 @@ final class ViewSession implements Backing {
     NEEDS_LEADER
   }
 
-  private static final Logger LOG = LoggerFactory.getLogger(ViewSession.class);
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotSession.class);
 
   final Buffer answer = new Buffer();
 
@@ -56,7 +56,7 @@ final class ViewSession implements Backing {
   private boolean needsLeader;
   private long rowsRead;
 
-  ViewSession(NodeContext context, Session.Factory sessions) {
+  SnapshotSession(NodeContext context, Session.Factory sessions) {
     this.context = context;
     this.session = sessions.open(this);
   }
@@ -109,7 +109,7 @@ final class ViewSession implements Backing {
       if (!StreamState.getDefaultInstance().equals(session.pack())) {
         return Outcome.NEEDS_LEADER;
       }
-      WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, BatonMarks.UNUSED);
+      WireWriter.string(answer, Answer.BATON_FIELD_NUMBER, BatonFlags.UNUSED);
     }
     rowsRead = session.rowsRead();
     return Outcome.ANSWERED;

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class LevelMarkTest {
+class FolderLevelTest {
   private static final Release OLD = new Release("old", 4, 4);
   private static final Release NEW = new Release("new", 4, 5);
   private static final Release NEWER = new Release("newer", 5, 6);
@@ -18,37 +18,37 @@ class LevelMarkTest {
 
   @Test
   void anEmptyFolderStartsAtTheOldestLevel() throws IOException {
-    assertThat(LevelMark.read(folder, NEW)).isEqualTo(4);
-    assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
+    assertThat(FolderLevel.read(folder, NEW)).isEqualTo(4);
+    assertThat(FolderLevel.read(folder, NEWER)).isEqualTo(5);
   }
 
   @Test
   void aNodeCanGoBackUntilItsFolderIsMarked() throws IOException {
-    LevelMark.write(folder, LevelMark.read(folder, NEW));
-    assertThat(LevelMark.read(folder, OLD)).isEqualTo(4);
+    FolderLevel.write(folder, FolderLevel.read(folder, NEW));
+    assertThat(FolderLevel.read(folder, OLD)).isEqualTo(4);
 
-    LevelMark.write(folder, 5);
+    FolderLevel.write(folder, 5);
 
-    assertThat(LevelMark.read(folder, NEW)).isEqualTo(5);
-    assertThatThrownBy(() -> LevelMark.read(folder, OLD)).hasMessageContaining("no way back");
+    assertThat(FolderLevel.read(folder, NEW)).isEqualTo(5);
+    assertThatThrownBy(() -> FolderLevel.read(folder, OLD)).hasMessageContaining("no way back");
   }
 
   @Test
   void aFolderOfAnyEarlierReleaseStartsAtTheOldestLevel() throws IOException {
     for (int marked = 1; marked <= 4; marked++) {
-      LevelMark.write(folder, marked);
+      FolderLevel.write(folder, marked);
 
-      assertThat(LevelMark.read(folder, NEWER)).isEqualTo(5);
-      assertThat(LevelMark.wouldRise(folder, NEWER)).isTrue();
+      assertThat(FolderLevel.read(folder, NEWER)).isEqualTo(5);
+      assertThat(FolderLevel.wouldRise(folder, NEWER)).isTrue();
     }
   }
 
   @Test
   void aFolderThatIsMissingEmptyOrAtTheOldestLevelDoesNotRise() throws IOException {
-    assertThat(LevelMark.wouldRise(folder.resolve("missing"), NEWER)).isFalse();
-    assertThat(LevelMark.wouldRise(folder, NEWER)).isFalse();
+    assertThat(FolderLevel.wouldRise(folder.resolve("missing"), NEWER)).isFalse();
+    assertThat(FolderLevel.wouldRise(folder, NEWER)).isFalse();
 
-    LevelMark.write(folder, 5);
-    assertThat(LevelMark.wouldRise(folder, NEWER)).isFalse();
+    FolderLevel.write(folder, 5);
+    assertThat(FolderLevel.wouldRise(folder, NEWER)).isFalse();
   }
 }

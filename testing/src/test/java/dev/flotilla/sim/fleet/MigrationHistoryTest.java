@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Data remembers its migrations, wherever it goes. */
-class JobMarksTest extends JobsRig {
+class MigrationHistoryTest extends JobsRig {
   @Test
   void aRetryGoesByWhatTheRestoredDataHasHad() {
     boot(1);

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three shards, each with a snapshot of four parts amid ten segments. */
-class StocktakeTest {
+class BucketListingTest {
   private static final List<Integer> SHARDS = List.of(1000, 1001, 1002);
   private static final Point SNAPSHOT = at(5);
   private static final Manifest MANIFEST = Manifest.newBuilder().setParts(4).build();
@@ -22,7 +22,7 @@ class StocktakeTest {
   private final Backup backup = new Backup(store, "fleet", Duration.ofDays(1));
   private int pauses;
 
-  StocktakeTest() {
+  BucketListingTest() {
     for (int shard : SHARDS) {
       Archive archive = backup.shard(shard);
       IntStream.range(0, 10)
@@ -62,14 +62,14 @@ class StocktakeTest {
   }
 
   private List<Integer> doubted() {
-    Stocktake stocktake = new Stocktake(store, "fleet", () -> pauses++);
-    var parts = Stocktake.fingerprints(SnapshotParts.indexOf(SNAPSHOT, MANIFEST));
+    BucketListing listing = new BucketListing(store, "fleet", () -> pauses++);
+    var parts = BucketListing.fingerprints(SnapshotParts.indexOf(SNAPSHOT, MANIFEST));
     return SHARDS.stream()
         .filter(shard -> {
           Archive archive = backup.shard(shard);
-          return !(stocktake.hasLog(archive, SNAPSHOT, at(10).position())
-              && stocktake.hasParts(archive, parts)
-              && stocktake.hasManifest(archive, SNAPSHOT));
+          return !(listing.hasLog(archive, SNAPSHOT, at(10).position())
+              && listing.hasParts(archive, parts)
+              && listing.hasManifest(archive, SNAPSHOT));
         })
         .toList();
   }

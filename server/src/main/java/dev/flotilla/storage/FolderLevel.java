@@ -10,10 +10,10 @@ import java.nio.file.Path;
  * The level of a data folder, which is the highest N among its names {@code store-vN}. Releases
  * from before levels read that as the format. From 3 on, the names are only empty files.
  */
-public final class LevelMark {
+public final class FolderLevel {
   public static final String PREFIX = "store-v";
 
-  private LevelMark() {}
+  private FolderLevel() {}
 
   /**
    * The level at which {@code release} starts in the folder. Every release reads all older formats,
@@ -42,9 +42,9 @@ public final class LevelMark {
 
   private static int highest(Path dataDir) throws IOException {
     int marked = 0;
-    try (DirectoryStream<Path> marks = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
-      for (Path mark : marks) {
-        String number = mark.getFileName().toString().substring(PREFIX.length());
+    try (DirectoryStream<Path> names = Files.newDirectoryStream(dataDir, PREFIX + "*")) {
+      for (Path name : names) {
+        String number = name.getFileName().toString().substring(PREFIX.length());
         if (number.matches("[0-9]{1,9}")) {
           marked = Math.max(marked, Integer.parseInt(number));
         }

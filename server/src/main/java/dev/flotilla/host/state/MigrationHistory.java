@@ -5,7 +5,7 @@ import dev.flotilla.job.JobRules;
 import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.host.ObjectRecord;
-import dev.flotilla.wire.job.JobMark;
+import dev.flotilla.wire.job.AppliedMigration;
 import dev.flotilla.wire.pages.Checkpoint;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.pages.Volume;
@@ -20,10 +20,10 @@ import java.util.stream.Stream;
 
 /**
  * The migrations that each version of a database has had. They are a property of the data: a
- * migration's own commit makes its mark, and a restore, a branch or a move takes the marks along in
- * the entry that brings the pages.
+ * migration's own commit makes its record, and a restore, a branch or a move takes the records
+ * along in the entry that brings the pages.
  */
-public final class JobMarks {
+public final class MigrationHistory {
   /** For one version. See {@link JobRules#LIVE_MIGRATIONS}. */
   private static final int KEPT = 2 * JobRules.LIVE_MIGRATIONS;
 
@@ -37,7 +37,7 @@ public final class JobMarks {
   /** Below every job's. It is not 0, which a job's own run has below level 5. */
   private static final long INHERITED_INCARNATION = 1;
 
-  private JobMarks() {}
+  private MigrationHistory() {}
 
   /**
    * Whether the job must pass the database by: its present data has had the job, or its owner has
@@ -51,12 +51,13 @@ public final class JobMarks {
 
   /**
    * Whether the data has had the job, or had until its owner undid what this incarnation did. Its
-   * mark may have been displaced, which takes at least {@link JobRules#LIVE_MIGRATIONS} of the
+   * record may have been displaced, which takes at least {@link JobRules#LIVE_MIGRATIONS} of the
    * {@code later} jobs.
    */
   public static boolean hasEverHad(
       ObjectRecord record, long job, long incarnation, Set<Long> later) {
-    List<Long> jobs = record.getJobsList().stream().map(JobMark::getJob).distinct().toList();
+    List<Long> jobs =
+        record.getJobsList().stream().map(AppliedMigration::getJob).distinct().toList();
     return has(record, job, incarnation)
         || record.getJobsList().stream()
             .anyMatch(it -> it.getJob() == job && it.getIncarnation() == 0)
@@ -64,7 +65,7 @@ public final class JobMarks {
   }
 
   /**
-   * Whether a job's mark may have been displaced, which takes many later jobs. Those with lower
+   * Whether a job's record may have been displaced, which takes many later jobs. Those with lower
    * incarnations are not, nor are the {@code earlier} ones, and fewer than {@link
    * JobRules#LIVE_MIGRATIONS} of all those can have run after it.
    */
@@ -72,7 +73,7 @@ public final class JobMarks {
       ObjectRecord record, long incarnation, List<Long> earlier) {
     return record.getJobsList().stream()
                 .filter(it -> it.getIncarnation() > incarnation)
-                .map(JobMark::getJob)
+                .map(AppliedMigration::getJob)
                 .distinct()
                 .filter(it -> !earlier.contains(it))
                 .count()
@@ -80,7 +81,7 @@ public final class JobMarks {
         && record.getJobsCount() >= KEPT;
   }
 
-  /** Whether the present data has had the job, by a mark that is not of this incarnation. */
+  /** Whether the present data has had the job, by a record that is not of this incarnation. */
   public static boolean needsRenewal(ObjectRecord record, long job, long incarnation) {
     return incarnation != 0
         && record.getJobsList().stream()
@@ -89,7 +90,8 @@ public final class JobMarks {
   }
 
   /**
-   * Makes a job's mark the newest, so that it lasts for as long as this incarnation may ask for it.
+   * Makes a job's record the newest, so that it lasts for as long as this incarnation may ask for
+   * it.
    */
   static ObjectRecord renew(ObjectRecord record, long job, long incarnation) {
     int index = Iterables.indexOf(record.getJobsList(), it -> it.getJob() == job && !isUndone(it));
@@ -101,7 +103,9 @@ public final class JobMarks {
             .build();
   }
 
-  /** The jobs that a revision has had. Marks go with their history, so a checkpoint has its own. */
+  /**
+   * The jobs that a revision has had. Records go with their history, so a checkpoint has its own.
+   */
   public static List<Long> at(ObjectRecord record, Revision revision) {
     return VolumeCheckpoints.keeping(record.getVolume(), revision)
         .map(Checkpoint::getJobsList)
@@ -112,23 +116,23 @@ public final class JobMarks {
   public static List<Long> at(ObjectRecord record, long version) {
     return record.getJobsList().stream()
         .filter(it -> it.getFrom() <= version && (!isUndone(it) || version < it.getUntil()))
-        .map(JobMark::getJob)
+        .map(AppliedMigration::getJob)
         .toList();
   }
 
   /** Throws if the record has no room to note what one more restore undoes. */
   public static void checkRoomForRestore(ObjectRecord record) {
-    if (inHistory(record).filter(JobMarks::isUndone).count() >= MAX_UNDONE) {
+    if (inHistory(record).filter(MigrationHistory::isUndone).count() >= MAX_UNDONE) {
       throw Code.OVERLOADED.because(
           "restores have undone %s migrations within the database's history; make a branch instead"
               .formatted(MAX_UNDONE));
     }
   }
 
-  /** The marks of a database that is born with these jobs. */
-  static List<JobMark> inherited(List<Long> jobs, int level) {
+  /** The records of a database that is born with these jobs. */
+  static List<AppliedMigration> inherited(List<Long> jobs, int level) {
     long incarnation = level < LASTING_UNDO_LEVEL ? 0 : INHERITED_INCARNATION;
-    return jobs.stream().map(job -> mark(job, 0, incarnation)).toList();
+    return jobs.stream().map(job -> applied(job, 0, incarnation)).toList();
   }
 
   /** The record once the volume's head is the commit of this job. Every replica's loop runs it. */
@@ -141,22 +145,22 @@ public final class JobMarks {
       latestVisitors(record).forEach(tooOld::remove);
     }
     ObjectRecord.Builder after = record.toBuilder().clearJobs();
-    for (JobMark mark : worthKeeping(record, volume, level)) {
-      if (!tooOld.contains(mark.getJob())) {
-        after.addJobs(mark);
+    for (AppliedMigration applied : worthKeeping(record, volume, level)) {
+      if (!tooOld.contains(applied.getJob())) {
+        after.addJobs(applied);
       }
     }
-    return after.addJobs(mark(job, volume.getHead().getVersion(), incarnation)).build();
+    return after.addJobs(applied(job, volume.getHead().getVersion(), incarnation)).build();
   }
 
-  /** These jobs may still ask for their marks, wherever a restore has put those in the order. */
+  /** These jobs may still ask for their records, wherever a restore has put those in the order. */
   private static Stream<Long> latestVisitors(ObjectRecord record) {
     return record.getJobsList().stream()
         .filter(it ->
             it.getIncarnation() > INHERITED_INCARNATION
                 && it.getIncarnation() != UNKNOWN_INCARNATION)
-        .sorted(Comparator.comparingLong(JobMark::getIncarnation).reversed())
-        .map(JobMark::getJob)
+        .sorted(Comparator.comparingLong(AppliedMigration::getIncarnation).reversed())
+        .map(AppliedMigration::getJob)
         .distinct()
         .limit(JobRules.LIVE_MIGRATIONS);
   }
@@ -166,15 +170,15 @@ public final class JobMarks {
     long head = record.getVolume().getHead().getVersion();
     Deque<Long> lacking = new ArrayDeque<>(jobs);
     ObjectRecord.Builder after = record.toBuilder().clearJobs();
-    for (JobMark mark : worthKeeping(record, record.getVolume(), level)) {
-      if (isUndone(mark)) {
-        after.addJobs(mark);
-      } else if (!lacking.isEmpty() && lacking.getFirst() == mark.getJob()) {
-        // A mark goes on only in its turn, because the order says which is the oldest.
+    for (AppliedMigration applied : worthKeeping(record, record.getVolume(), level)) {
+      if (isUndone(applied)) {
+        after.addJobs(applied);
+      } else if (!lacking.isEmpty() && lacking.getFirst() == applied.getJob()) {
+        // A record goes on only in its turn, because the order says which is the oldest.
         lacking.removeFirst();
-        after.addJobs(mark);
+        after.addJobs(applied);
       } else {
-        after.addJobs(mark.toBuilder().setUntil(head));
+        after.addJobs(applied.toBuilder().setUntil(head));
       }
     }
     for (long job : lacking) {
@@ -182,40 +186,45 @@ public final class JobMarks {
           record.getJobsList().reversed().stream()
               .filter(it -> it.getJob() == job)
               .findFirst()
-              .map(JobMark::getIncarnation)
+              .map(AppliedMigration::getIncarnation)
               .orElse(level < LASTING_UNDO_LEVEL ? 0 : UNKNOWN_INCARNATION);
-      after.addJobs(mark(job, head, incarnation));
+      after.addJobs(applied(job, head, incarnation));
     }
     return after.build();
   }
 
-  /** The latest undone marks outlast their history, since they tell an undo from a loss. */
-  private static List<JobMark> worthKeeping(ObjectRecord record, Volume volume, int level) {
+  /** The latest undone records outlast their history, since they tell an undo from a loss. */
+  private static List<AppliedMigration> worthKeeping(
+      ObjectRecord record, Volume volume, int level) {
     int most = level < LASTING_UNDO_LEVEL ? 0 : KEPT;
     Set<Long> outlasting = new HashSet<>();
-    List<JobMark> kept = new ArrayList<>();
-    for (JobMark mark : record.getJobsList().reversed()) {
-      if (isInHistory(mark, volume)
-          || (outlasting.size() < most && outlasting.add(mark.getJob()))) {
-        kept.add(mark);
+    List<AppliedMigration> kept = new ArrayList<>();
+    for (AppliedMigration applied : record.getJobsList().reversed()) {
+      if (isInHistory(applied, volume)
+          || (outlasting.size() < most && outlasting.add(applied.getJob()))) {
+        kept.add(applied);
       }
     }
     return kept.reversed();
   }
 
-  private static Stream<JobMark> inHistory(ObjectRecord record) {
+  private static Stream<AppliedMigration> inHistory(ObjectRecord record) {
     return record.getJobsList().stream().filter(it -> isInHistory(it, record.getVolume()));
   }
 
-  private static boolean isInHistory(JobMark mark, Volume volume) {
-    return !isUndone(mark) || mark.getUntil() > volume.getFloor().getVersion();
+  private static boolean isInHistory(AppliedMigration applied, Volume volume) {
+    return !isUndone(applied) || applied.getUntil() > volume.getFloor().getVersion();
   }
 
-  private static boolean isUndone(JobMark mark) {
-    return mark.getUntil() != 0;
+  private static boolean isUndone(AppliedMigration applied) {
+    return applied.getUntil() != 0;
   }
 
-  private static JobMark mark(long job, long from, long incarnation) {
-    return JobMark.newBuilder().setJob(job).setFrom(from).setIncarnation(incarnation).build();
+  private static AppliedMigration applied(long job, long from, long incarnation) {
+    return AppliedMigration.newBuilder()
+        .setJob(job)
+        .setFrom(from)
+        .setIncarnation(incarnation)
+        .build();
   }
 }

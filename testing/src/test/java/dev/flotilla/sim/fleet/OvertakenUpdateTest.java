@@ -8,17 +8,17 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One hot database in a region of four hosts, one of which is no member of its shard. */
-class OvertakenNewsTest extends ReadRig {
-  OvertakenNewsTest() {
+class OvertakenUpdateTest extends ReadRig {
+  OvertakenUpdateTest() {
     super(new Globe(1, 4, 1, HOT_PER_SECOND));
   }
 
   /**
-   * The leader answers the quick question at once, and the earlier plain one after its round, by
-   * when a write is stored. The witness is slow, so the copy takes the older news last.
+   * The leader answers the quick request at once, and the earlier plain one after its round, by
+   * when a write is stored. The witness is slow, so the copy takes the older update last.
    */
   @Test
-  void aCopyKeepsItsPagesWhenALaterQuestionBringsOlderNews() {
+  void aCopyKeepsItsPagesWhenALaterRequestBringsOlderUpdate() {
     Machine copy = outsider();
     heat();
     isHeating = false;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * folders, so small archives share it. Ask in the order of the objects' paths, and only about what
  * was stored before the pass began.
  */
-public final class Stocktake {
+public final class BucketListing {
   private final BlobStore bucket;
   private final String fleet;
   private final Runnable betweenRequests;
@@ -28,7 +28,7 @@ public final class Stocktake {
 
   private String pageAfter = "";
 
-  public Stocktake(BlobStore bucket, String fleet, Runnable betweenRequests) {
+  public BucketListing(BlobStore bucket, String fleet, Runnable betweenRequests) {
     this.bucket = bucket;
     this.fleet = fleet;
     this.betweenRequests = betweenRequests;
@@ -60,7 +60,7 @@ public final class Stocktake {
   public boolean hasParts(Archive archive, ImmutableLongArray fingerprints) {
     Set<Long> stored =
         names(archive.root() + SnapshotParts.PARTS, "")
-            .map(Stocktake::fingerprint)
+            .map(BucketListing::fingerprint)
             .collect(toSet());
     return fingerprints.stream().allMatch(stored::contains);
   }

@@ -8,23 +8,23 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a {@link Push} writes to {@link Push#MARKS} before it commits.
+ * What a {@link Push} writes to {@link Push#RECEIPTS} before it commits.
  *
  * @param pulls how many pulls have changed the replica; each numbers its unsent changes anew
  * @param lastChange the number of the push's last change
  * @param changes how many changes the push has
  */
-record PushMark(String client, long pulls, long lastChange, int changes) {
+record PushReceipt(String client, long pulls, long lastChange, int changes) {
   /** The BEGIN, and the statement that makes the table. */
   static final int OPENING_STEPS = 2;
 
-  /** Empty unless the step, which has this index in its batch, writes a mark. */
-  static Optional<PushMark> in(WireReader step, int index) {
+  /** Empty unless the step, which has this index in its batch, writes a receipt. */
+  static Optional<PushReceipt> in(WireReader step, int index) {
     PushedChange change = PushedChange.in(step);
     List<Value> values = change.arguments();
-    return change.table().equals(Push.MARKS) && values.size() == 3
+    return change.table().equals(Push.RECEIPTS) && values.size() == 3
         ? Optional.of(
-            new PushMark(
+            new PushReceipt(
                 values.get(0).getText().toStringUtf8(),
                 values.get(1).getInteger(),
                 values.get(2).getInteger(),
@@ -45,7 +45,7 @@ record PushMark(String client, long pulls, long lastChange, int changes) {
   private boolean isStored(OwnStatements sql, String condition) {
     String query =
         "SELECT '' FROM main.%s WHERE client_id = %s AND %s"
-            .formatted(Push.MARKS, Quote.text(client), condition);
+            .formatted(Push.RECEIPTS, Quote.text(client), condition);
     return !sql.column(query).isEmpty();
   }
 }

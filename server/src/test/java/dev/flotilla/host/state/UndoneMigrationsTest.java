@@ -8,24 +8,25 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** An owner's own undo of a migration must not later pass for its loss. */
-class UndoneMarksTest {
+class UndoneMigrationsTest {
   @Test
   void anUndoIsRememberedAfterItHasLeftTheHistory() {
     ObjectRecord undone = withOldUndos(1);
 
     assertThat(
             List.of(
-                JobMarks.add(undone, undone.getVolume(), 7, 9, 5),
-                JobMarks.replace(undone, List.of(), 5)))
-        .allMatch(it -> JobMarks.hasEverHad(it, 1, 9, Set.of()) && !JobMarks.has(it, 1, 9));
+                MigrationHistory.add(undone, undone.getVolume(), 7, 9, 5),
+                MigrationHistory.replace(undone, List.of(), 5)))
+        .allMatch(it ->
+            MigrationHistory.hasEverHad(it, 1, 9, Set.of()) && !MigrationHistory.has(it, 1, 9));
   }
 
   @Test
   void onlyTheLatestAreKeptAndNoneAtLevel4() {
-    assertThat(JobMarks.replace(withOldUndos(100), List.of(), 5).getJobsList())
+    assertThat(MigrationHistory.replace(withOldUndos(100), List.of(), 5).getJobsList())
         .hasSize(32)
         .allMatch(it -> it.getJob() > 68);
-    assertThat(JobMarks.replace(withOldUndos(100), List.of(), 4).getJobsList()).isEmpty();
+    assertThat(MigrationHistory.replace(withOldUndos(100), List.of(), 4).getJobsList()).isEmpty();
   }
 
   private static ObjectRecord withOldUndos(int count) {

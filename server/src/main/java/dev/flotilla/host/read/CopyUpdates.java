@@ -6,19 +6,19 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.sql.connection.SchemaMemo;
-import dev.flotilla.wire.read.News;
+import dev.flotilla.wire.read.CopyUpdate;
 import dev.flotilla.wire.usage.Excess;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Makes the news of one database, on its leader. */
-public final class NewsDesk {
+/** Makes the updates for the copies of one database, on its leader. */
+public final class CopyUpdates {
   private final long lineage;
   private final RecentCommits commits = new RecentCommits();
   private @Nullable SchemaMemo schema;
   private long schemaNumber;
 
-  public NewsDesk(long lineage) {
+  public CopyUpdates(long lineage) {
     this.lineage = lineage;
   }
 
@@ -26,9 +26,9 @@ public final class NewsDesk {
     commits.add(commit);
   }
 
-  /** What has become of the database since the version of some earlier news. */
+  /** What has become of the database since the version of some earlier update. */
   @SuppressWarnings("ReferenceEquality") // A memo is its identity.
-  public News.Builder since(long itsLineage, long version, DatabaseView view) {
+  public CopyUpdate.Builder since(long itsLineage, long version, DatabaseView view) {
     if (view.schema() != schema) {
       schema = view.schema();
       // No other content has this id, so neither can a later desk give the number to another
@@ -37,7 +37,7 @@ public final class NewsDesk {
     }
     List<ByteString> missed =
         itsLineage == lineage ? commits.between(version, view.version()) : null;
-    return News.newBuilder()
+    return CopyUpdate.newBuilder()
         .setDatabase(view.record())
         .setLineage(lineage)
         .setVersion(view.version())
