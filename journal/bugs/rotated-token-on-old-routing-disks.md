@@ -18,4 +18,10 @@ An empty replica says the same until it has recovered. If it could copy only fro
 | The replica refuses, as if it were down | An edge that hears from nobody goes by its last answer. One that had been idle since before the rotation would still take the token. The test's second case is that edge. |
 | Wait for a complete round | After a power cut no replica is sure, so one old disk would stop its site's group tokens until the centre was back. |
 
-**Left.** Disks that go back with both marks cannot be told from a power cut. A replica that kept its disk but had missed the rotation is believed, as in any partition. If all replicas are empty, none answers, and an edge goes by its last answer as it does when all are down. A tester showed that case, and found the others fixed on real nodes. An edge of 0.5.0 ignores the new field.
+**The idle edge.** A tester then emptied all replicas. None answered, and an edge that had been idle since before the rotation went by its last answer, as it does when all are down.
+
+My first idea was to have empty replicas say that they have gone back. That mends the case, and not the cause: the same edge takes the token if the replicas are merely dead. Its answer dated from the account's last query, which can be days ago.
+So an edge now asks one question after 2 s without any, and asks again about each cached account that an answer names as changed. If the replica cannot name them, it asks about all, 50 a second.
+The tests are `StaleRoutingTest.anIdleEdgeKnowsOfARotationThatEveryReplicaHasLost` and `RenewalsTest.rotationsOfIdleAccountsAreKnownOnceNoReplicaCanBeAsked`, which both failed before.
+
+**Left.** Disks that go back with both marks cannot be told from a power cut. A replica that kept its disk but had missed the rotation is believed, as in any partition. An edge that has not yet heard of a rotation when the last replica fails goes by its last answer, since queries must go on. An edge of 0.5.0 ignores the new field.

@@ -1,5 +1,6 @@
 package dev.flotilla.control;
 
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.edge.locate.AccountCache;
@@ -9,6 +10,7 @@ import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.routing.RoutingClient;
 import dev.flotilla.routing.ShardDirectory;
 import dev.flotilla.shard.ShardClient;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.wire.control.RotateGroup;
 import dev.flotilla.wire.routing.AccountQuery;
 import java.time.Duration;
@@ -16,7 +18,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An edge with many busy accounts, whose views one answer renews. */
 class RenewalsTest {
@@ -72,6 +77,29 @@ class RenewalsTest {
     useAllFor(2);
 
     assertThat(accounts).map(this::generation).containsOnly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300})
+  void rotationsOfIdleAccountsAreKnownOnceNoReplicaCanBeAsked(int otherChanges) {
+    rig.runSeconds(60);
+    Stream.concat(accounts.stream(), nCopies(otherChanges, rig.account.getId()).stream())
+        .map(this::rotate)
+        .toList()
+        .forEach(rig.world::await);
+    rig.runSeconds(5);
+    rig.replicas.stream().map(rig.world::machine).forEach(Machine::powerLoss);
+
+    assertThat(accounts).map(this::generation).containsOnly(1);
+  }
+
+  @Test
+  void anIdleEdgeAsksOneQuestionForAllOfThem() {
+    AtomicInteger calls = new AtomicInteger();
+    rig.world.network().observe(it -> calls.addAndGet(it.body() instanceof AccountQuery ? 1 : 0));
+    rig.runSeconds(60);
+
+    assertThat(calls).hasValueBetween(19, 31);
   }
 
   private CompletableFuture<?> rotate(long account) {

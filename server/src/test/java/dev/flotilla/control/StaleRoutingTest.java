@@ -243,13 +243,25 @@ class StaleRoutingTest {
     assertThat(generation("default")).isOne();
   }
 
-  /** After a rotation, the centre goes down, and each replica reboots with that change of disk. */
+  @Test
+  void anIdleEdgeKnowsOfARotationThatEveryReplicaHasLost() {
+    assertThat(generation("default")).isZero();
+    loseRotation(5, List.of(WIPE, WIPE, WIPE));
+
+    assertThat(generation("default")).isOne();
+  }
+
   private void loseRotation(List<BiConsumer<Disk, Image>> changes) {
+    loseRotation(1, changes);
+  }
+
+  /** After a rotation, the centre goes down, and each replica reboots with that change of disk. */
+  private void loseRotation(int secondsLater, List<BiConsumer<Disk, Image>> changes) {
     rig.runSeconds(1);
     List<Machine> replicas = rig.replicas.stream().map(world::machine).toList();
     List<Image> copies = replicas.stream().map(it -> it.disk().copy()).toList();
     rotate("default");
-    rig.runSeconds(1);
+    rig.runSeconds(secondsLater);
     rig.controls.stream().map(world::machine).forEach(Machine::powerLoss);
     replicas.forEach(Machine::powerLoss);
     for (int i = 0; i < replicas.size(); i++) {

@@ -52,6 +52,7 @@ public final class AccountCache {
   private final Loop loop;
   private final Reads reads;
   private final AccountDetour detour;
+  private final BackgroundRefresh background;
   private final Cache<Long, KnownAccount> accounts = Caches.bounded(CACHED_ACCOUNTS).build();
 
   private final Cache<Long, Boolean> deleted = Caches.bounded(CACHED_ACCOUNTS).build();
@@ -65,6 +66,9 @@ public final class AccountCache {
     this.loop = loop;
     this.reads = reads;
     this.detour = reads.newDetour();
+    this.background =
+        new BackgroundRefresh(
+            loop, accounts.asMap().keySet(), this::isOutdated, id -> ask(id, of(id)));
   }
 
   /**
@@ -116,6 +120,27 @@ public final class AccountCache {
   /** It does not fail. If no replica is current, what is known stands until the next refresh. */
   private CompletableFuture<Void> refresh(long account, KnownAccount known) {
     long askedNanos = loop.nanoTime();
+    return ask(account, known)
+        .thenCompose(isCurrent -> {
+          long nowNanos = loop.nanoTime();
+          if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
+            return refresh(account, known);
+          }
+          if (isCurrent) {
+            troubleNanos = nowNanos - TROUBLE_PERIOD.toNanos();
+          } else if (isWorthWaiting(known, nowNanos)) {
+            return Futures.delay(loop, RETRY_PAUSE).thenCompose(_ -> refresh(account, known));
+          }
+          known.askedAtNanos = isCurrent ? askedNanos : nowNanos;
+          return completedFuture(null);
+        });
+  }
+
+  /**
+   * Learns from every replica that answers, and tells whether one was current. It does not fail.
+   */
+  private CompletableFuture<Boolean> ask(long account, KnownAccount known) {
+    long askedNanos = loop.nanoTime();
     AccountQuery.Builder query = AccountQuery.newBuilder().setId(account).setEvenIfYounger(true);
     Renewals run = renewals;
     if (run != null) {
@@ -130,6 +155,7 @@ public final class AccountCache {
             Renewals renewed = renewOthers(run, view, askedNanos);
             // The run may have named a change that this view is too early for.
             known.renewBy(view.getPublished() >= renewed.through() ? renewed : null);
+            background.onAnswer(account, view.getChanged().getIdsList(), requireNonNull(renewals));
           }
           return isCurrent(view);
         };
@@ -142,21 +168,16 @@ public final class AccountCache {
                 : detour
                     .ask(query.build())
                     .thenApply(view -> view.filter(learnIsCurrent).isPresent()))
-        .thenCompose(isCurrent -> {
+        .thenApply(isCurrent -> {
           known.isInDoubt |=
               !views.isEmpty() && views.stream().allMatch(AccountView::getHasGoneBack);
-          long nowNanos = loop.nanoTime();
-          if (nowNanos - askedNanos > STOOD_STILL.toNanos()) {
-            return refresh(account, known);
-          }
-          if (isCurrent) {
-            troubleNanos = nowNanos - TROUBLE_PERIOD.toNanos();
-          } else if (isWorthWaiting(known, nowNanos)) {
-            return Futures.delay(loop, RETRY_PAUSE).thenCompose(_ -> refresh(account, known));
-          }
-          known.askedAtNanos = isCurrent ? askedNanos : nowNanos;
-          return completedFuture(null);
+          return isCurrent;
         });
+  }
+
+  private boolean isOutdated(long account) {
+    KnownAccount known = accounts.policy().getIfPresentQuietly(account);
+    return known != null && !known.isRenewedBy(renewals);
   }
 
   /** Extends the run by which the view was asked for, or else starts one. */

@@ -64,6 +64,10 @@ final class KnownAccount {
     return run.equals(renewals) ? Math.min(ownNanos, renewedNanos) : ownNanos;
   }
 
+  boolean isRenewedBy(@Nullable Renewals run) {
+    return run != null && run.equals(renewals);
+  }
+
   void renewBy(@Nullable Renewals next) {
     trustedUntilNanos = trustedUntilNanos();
     renewals = next;
