@@ -5,7 +5,7 @@ import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
 import { backedUp } from "./support/backup.js";
 import { Cluster, flotilla } from "./support/cluster.js";
-import { assertError, ok } from "./support/http.js";
+import { assertError, call, ok } from "./support/http.js";
 import { eventually, sleep } from "./support/wait.js";
 
 interface Recovered {
@@ -87,6 +87,13 @@ const leavers = await leaver.create("app", table(2));
 const filler = await full.create("filler", table(3));
 const suspendeds = await suspended.create("app", table(4));
 await full.create("stays", table(0));
+const shared = await lost.newAccount();
+const [outside, inside] = [
+  await shared.create("acme", table(7)),
+  await shared.create("acme-a", table(8)),
+];
+const agent = { token: shared.token, body: { prefix: "acme-" } };
+ok(await call(`${lost.edge(0)}/v1/auth/api-tokens/agent`, agent));
 ok(await owner.call("/groups", { body: { name: "pinned", location: "site-2" } }));
 ok(await owner.call("/databases", { body: { name: "patients", group: "pinned" } }));
 const minted = await owner.api().databases.createToken("patients");
@@ -109,6 +116,8 @@ ok(await owner.call("/groups", { body: { name: "pinned" } }));
 ok(await full.tryDelete("filler"));
 const lower = { method: "PATCH", body: { storage_limit_bytes: 10_000 } };
 ok(await lost.admin(`/organizations/${full.slug}`, lower));
+ok(await shared.tryDelete("acme"));
+ok(await shared.tryDelete("acme-a"));
 ok(await suspended.tryDelete("app"));
 const suspend = { method: "PATCH", body: { suspended: true } };
 ok(await lost.admin(`/organizations/${suspended.slug}`, suspend));
@@ -149,6 +158,14 @@ describe("a fleet's restore that loses a copy", () => {
     const operator = new Account(successor, organization, successor.file.admin_token);
     const { group } = await operator.api().databases.get((await copyOf(patients)).name);
     assert.equal((await operator.api().groups.get(group ?? "")).primary, "site-2");
+  });
+
+  it("puts no copy within the prefix of an API token that did not reach its source", async () => {
+    const kept = await copyOf(outside);
+
+    assert.deepEqual(await heirOf(shared).names(), [(await copyOf(inside)).name]);
+    assert.match(kept.organization, /^recovered-/);
+    assert.deepEqual(await rowsOf(kept), [7]);
   });
 
   it("makes no second copy if it was cut short before it had noted the first", async () => {

@@ -85,7 +85,7 @@ final class RecoveredCopies {
   private boolean returnsToOwner(Deleted deleted, Path file) throws IOException {
     String slug = deleted.slug();
     Optional<JsonNode> owner = owner(deleted);
-    if (owner.isEmpty() || !hasItsGroup(deleted)) {
+    if (owner.isEmpty() || !hasItsGroup(deleted) || !isHiddenFromOtherPrefixes(deleted)) {
       return false;
     }
     boolean mayFit = takeRoom(slug, owner.get(), Files.size(file));
@@ -115,6 +115,20 @@ final class RecoveredCopies {
     Database old = deleted.database();
     return unlessRefused(account(deleted.slug()).at("groups", old.getGroup())::get)
         .filter(it -> it.at("/group/uuid").asText().equals(old.getGroupId()))
+        .isPresent();
+  }
+
+  /** The copy of {@code acme} has a name that an API token for the prefix {@code acme-} reaches. */
+  private boolean isHiddenFromOtherPrefixes(Deleted deleted) throws IOException {
+    ManagementClient tokens =
+        new ManagementClient(admin.edge(), "/v1/auth/api-tokens", admin.token())
+            .with(Map.of("organization", deleted.slug()));
+    String oldName = deleted.database().getName();
+    return unlessRefused(tokens::get)
+        .filter(list ->
+            list.path("tokens").findValuesAsText("prefix").stream()
+                .filter(nameFor(deleted)::startsWith)
+                .allMatch(oldName::startsWith))
         .isPresent();
   }
 
