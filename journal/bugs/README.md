@@ -8,7 +8,7 @@ P protocols and clients, O operations, F the fault model, and N where the manual
 
 ## Every bug
 
-There are 626 files. Some share a cause.
+Some of the files share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|

@@ -22,6 +22,6 @@ An empty replica says the same until it has recovered. If it could copy only fro
 
 My first idea was to have empty replicas say that they have gone back. That mends the case, and not the cause: the same edge takes the token if the replicas are merely dead. Its answer dated from the account's last query, which can be days ago.
 So an edge now asks one question after 2 s without any, and asks again about each cached account that an answer names as changed. If the replica cannot name them, it asks about all, 50 a second.
-The tests are `StaleRoutingTest.anIdleEdgeKnowsOfARotationThatEveryReplicaHasLost` and `RenewalsTest.rotationsOfIdleAccountsAreKnownOnceNoReplicaCanBeAsked`, which both failed before.
+The tests are `StaleRoutingTest.anIdleEdgeKnowsOfARotationThatEveryReplicaHasLost` and `RenewalsTest.rotationsOfIdleAccountsAreKnownOnceNoReplicaCanBeAsked`, which both failed before. The tester's script now holds on real nodes.
 
 **Left.** Disks that go back with both marks cannot be told from a power cut. A replica that kept its disk but had missed the rotation is believed, as in any partition. An edge that has not yet heard of a rotation when the last replica fails goes by its last answer, since queries must go on. An edge of 0.5.0 ignores the new field.
