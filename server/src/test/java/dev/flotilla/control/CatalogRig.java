@@ -48,25 +48,25 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
 /** Real control nodes and routing replicas in a simulated world, with fake shards and store. */
-final class CatalogRig {
-  static final String CLIENT = "client";
-  static final Duration LOST_AFTER = Duration.ofSeconds(20);
-  static final Policy POLICY = Policy.DEFAULT.withLostAfter(LOST_AFTER);
+public final class CatalogRig {
+  public static final String CLIENT = "client";
+  public static final Duration LOST_AFTER = Duration.ofSeconds(20);
+  public static final Policy POLICY = Policy.DEFAULT.withLostAfter(LOST_AFTER);
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  final World world;
-  final MemoryCatalogStore store;
-  final FakeShards shards = new FakeShards();
-  final List<String> replicas;
-  final List<String> controls;
-  Account account;
+  public final World world;
+  public final MemoryCatalogStore store;
+  public final FakeShards shards = new FakeShards();
+  public final List<String> replicas;
+  public final List<String> controls;
+  public Account account;
 
   private final Map<String, Consumer<NodeStatus.Builder>> describers = new HashMap<>();
   private final Map<String, Control> controlRoles = new HashMap<>();
   private final int operationsPerSecond;
   private OrderSender orders;
 
-  CatalogRig(long seed, Topology fleet, int operationsPerSecond) {
+  public CatalogRig(long seed, Topology fleet, int operationsPerSecond) {
     List<Node> nodes = new ArrayList<>(fleet.nodes());
     nodes.add(new Node(CLIENT, "site-1", "region-1", Set.of(Role.EDGE)));
     this.world = new World(seed, new Topology(nodes));
@@ -78,11 +78,11 @@ final class CatalogRig {
   }
 
   /** Three sites of one node, two control nodes, their shards, and an account. */
-  static CatalogRig started() {
+  public static CatalogRig started() {
     return new CatalogRig(1, Topologies.fleet(3, 1, 2), 3_000).withAccount();
   }
 
-  CatalogRig withAccount() {
+  public CatalogRig withAccount() {
     awaitHealth();
     account = createAccount("quillmark");
     return this;
@@ -108,7 +108,7 @@ final class CatalogRig {
   }
 
   /** Makes the log so long that an empty replica is far behind. */
-  void fillLog() {
+  public void fillLog() {
     String sequencer = sequencer();
     for (int first = 0; first < 2 * FeedReader.FAR_BEHIND; first += 2_000) {
       IntStream.range(first, first + 2_000)
@@ -120,19 +120,19 @@ final class CatalogRig {
   }
 
   /** These nodes give no status, so the sequencer never does it by itself. */
-  void reachNewestLevel() {
+  public void reachNewestLevel() {
     world.machines().stream()
         .filter(Machine::isUp)
         .forEach(it -> it.context().level().raise(Release.THIS.newestLevel()));
     runSeconds(1);
   }
 
-  Control control(String node) {
+  public Control control(String node) {
     return controlRoles.get(node);
   }
 
   /** Stops a control node as SIGTERM does. */
-  void stop(String node) {
+  public void stop(String node) {
     Machine machine = world.machine(node);
     machine
         .context()
@@ -144,7 +144,7 @@ final class CatalogRig {
                 .thenRun(() -> world.after(Duration.ZERO, machine::crash)));
   }
 
-  NodeStatus status(String node) {
+  public NodeStatus status(String node) {
     NodeStatus.Builder status = NodeStatus.newBuilder();
     if (world.machine(node).isUp() && describers.containsKey(node)) {
       describers.get(node).accept(status);
@@ -152,30 +152,30 @@ final class CatalogRig {
     return status.build();
   }
 
-  List<String> stuck() {
+  public List<String> stuck() {
     return world.machines().stream()
         .flatMap(machine -> status(machine.name()).getStuckList().stream())
         .toList();
   }
 
   /** The running sequencer with the latest epoch. */
-  Optional<String> findSequencer() {
+  public Optional<String> findSequencer() {
     return controls.stream()
         .filter(node -> status(node).hasSequencerEpoch() && !world.machine(node).isPaused())
         .max((one, other) -> Long.compare(epoch(one), epoch(other)));
   }
 
-  String sequencer() {
+  public String sequencer() {
     await(() -> findSequencer().isPresent());
     return findSequencer().orElseThrow();
   }
 
-  void awaitHealth() {
+  public void awaitHealth() {
     await(() -> findSequencer().isPresent() && stuck().isEmpty());
   }
 
   /** Looks ten times a second, since the conditions are too costly for every event. */
-  void await(BooleanSupplier condition) {
+  public void await(BooleanSupplier condition) {
     for (int i = 0; !condition.getAsBoolean(); i++) {
       if (i == 3_000) {
         throw new AssertionError(world.describe() + ": still waiting; stuck: " + stuck());
@@ -184,16 +184,16 @@ final class CatalogRig {
     }
   }
 
-  void runSeconds(int seconds) {
+  public void runSeconds(int seconds) {
     world.runFor(Duration.ofSeconds(seconds));
   }
 
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, Method<Q, A> method, Q request) {
     return world.context(CLIENT).network().call(node, method, request, TIMEOUT);
   }
 
-  <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
+  public <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> call(
       String node, OrderMethod<Q, A> method, Q request) {
     NodeContext client = world.context(CLIENT);
     if (orders == null) {
@@ -202,15 +202,16 @@ final class CatalogRig {
     return orders.call(node, method, request, client.loop().nanoTime() + TIMEOUT.toNanos());
   }
 
-  <Q extends MessageLite, A extends MessageLite> A manage(OrderMethod<Q, A> method, Q request) {
+  public <Q extends MessageLite, A extends MessageLite> A manage(
+      OrderMethod<Q, A> method, Q request) {
     return world.await(call(sequencer(), method, request));
   }
 
-  Account createAccount(String slug) {
+  public Account createAccount(String slug) {
     return manage(ControlCalls.CREATE_ACCOUNT, CreateAccount.newBuilder().setSlug(slug).build());
   }
 
-  CreateDatabase.Builder creating(String name) {
+  public CreateDatabase.Builder creating(String name) {
     return CreateDatabase.newBuilder()
         .setAccount(account.getId())
         .setName(name)
@@ -218,36 +219,36 @@ final class CatalogRig {
         .setNearSite("site-1");
   }
 
-  DeleteDatabase.Builder deleting(String name) {
+  public DeleteDatabase.Builder deleting(String name) {
     return DeleteDatabase.newBuilder().setAccount(account.getId()).setName(name);
   }
 
-  CompletableFuture<Database> send(CreateDatabase.Builder create) {
+  public CompletableFuture<Database> send(CreateDatabase.Builder create) {
     return call(sequencer(), ControlCalls.CREATE_DATABASE, create.build());
   }
 
-  CompletableFuture<Database> send(DeleteDatabase.Builder delete) {
+  public CompletableFuture<Database> send(DeleteDatabase.Builder delete) {
     return call(sequencer(), ControlCalls.DELETE_DATABASE, delete.build())
         .thenApply(DeletedDatabase::getDatabase);
   }
 
-  Database create(String name) {
+  public Database create(String name) {
     return world.await(send(creating(name)));
   }
 
-  Database delete(String name) {
+  public Database delete(String name) {
     return world.await(send(deleting(name)));
   }
 
   /** Creates and deletes so many databases. */
-  void churn(int databases) {
+  public void churn(int databases) {
     for (int i = 0; i < databases; i++) {
       create("churn");
       delete("churn");
     }
   }
 
-  CompletableFuture<Candidates> askAfterRound(String replica, String name) {
+  public CompletableFuture<Candidates> askAfterRound(String replica, String name) {
     Lookup lookup =
         Lookup.newBuilder()
             .addNames(Name.newBuilder().setAccount(account.getId()).setName(name))
@@ -256,12 +257,12 @@ final class CatalogRig {
     return call(replica, RoutingCalls.LOOKUP, lookup).thenApply(located -> located.getAnswers(0));
   }
 
-  Candidates lookUp(String replica, String name) {
+  public Candidates lookUp(String replica, String name) {
     return world.await(askAfterRound(replica, name));
   }
 
   /** The account's whole list, read in small pages. */
-  List<Database> list(String replica) {
+  public List<Database> list(String replica) {
     List<Database> all = new ArrayList<>();
     ListDatabases.Builder query = ListDatabases.newBuilder().setAccount(account.getId());
     DatabasePage page;
@@ -273,7 +274,7 @@ final class CatalogRig {
     return all;
   }
 
-  List<Placement> placements() {
+  public List<Placement> placements() {
     PlacementsQuery query = PlacementsQuery.newBuilder().setAfterRound(true).build();
     world.runFor(Duration.ofMillis(300));
     return world.await(call(replicas.getFirst(), RoutingCalls.PLACEMENTS, query)).getShardsList();

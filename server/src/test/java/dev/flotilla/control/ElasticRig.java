@@ -17,12 +17,12 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** A {@link CatalogRig} with spare machines, and an operator who adds and drains them. */
-final class ElasticRig {
-  final CatalogRig rig;
-  final World world;
+public final class ElasticRig {
+  public final CatalogRig rig;
+  public final World world;
   private final List<Node> file;
 
-  ElasticRig(Topology founders, List<Node> spares) {
+  public ElasticRig(Topology founders, List<Node> spares) {
     List<Node> all = Stream.concat(founders.nodes().stream(), spares.stream()).toList();
     this.rig = new CatalogRig(1, new Topology(all), 3_000);
     this.world = rig.world;
@@ -37,11 +37,11 @@ final class ElasticRig {
     rig.withAccount();
   }
 
-  static Node site(String name, String region) {
+  public static Node site(String name, String region) {
     return new Node(name + "-a", name, region, Set.of(Role.EDGE, Role.ROUTING, Role.HOST));
   }
 
-  void add(List<Node> nodes) {
+  public void add(List<Node> nodes) {
     nodes.forEach(node -> put(node.name(), State.ACTIVE));
     file.addAll(nodes);
     Topology next = new Topology(file);
@@ -52,13 +52,13 @@ final class ElasticRig {
   }
 
   /** Drains nodes, and switches them off for good. */
-  void drain(List<String> nodes) {
+  public void drain(List<String> nodes) {
     nodes.forEach(node -> put(node, State.DRAINING));
     rig.await(() -> nodes.stream().allMatch(node -> state(node) == State.DRAINED));
     nodes.forEach(node -> world.machine(node).uninstall());
   }
 
-  NodeRecord put(String node, State state) {
+  public NodeRecord put(String node, State state) {
     NodeRecord record = world.topology().node(node).toRecord().setState(state).build();
     return rig.manage(FleetCalls.PUT_NODE, record);
   }
@@ -68,7 +68,7 @@ final class ElasticRig {
   }
 
   /** Waits until nothing has been under way for as long as the placer could take to begin it. */
-  void awaitRest() {
+  public void awaitRest() {
     long rest = CatalogRig.POLICY.patience().multipliedBy(3).toNanos();
     long deadline = world.nanos() + Duration.ofMinutes(20).toNanos();
     for (long calmSince = world.nanos(); world.nanos() - calmSince < rest; ) {

@@ -49,18 +49,18 @@ import java.util.function.Supplier;
 /**
  * The fleet's shards as perfect Raft groups: any member answers, from one state that never fails.
  */
-final class FakeShards {
+public final class FakeShards {
   /** A branch of this source cannot be made. */
-  static final long LOST_SOURCE = 999_999;
+  public static final long LOST_SOURCE = 999_999;
 
   private static final int PAGE_OBJECTS = 7;
 
-  static final class Shard {
+  public static final class Shard {
     final Found founding;
-    final TreeMap<Long, Database> objects = new TreeMap<>();
-    List<String> members;
-    long cursor;
-    boolean leaderless;
+    public final TreeMap<Long, Database> objects = new TreeMap<>();
+    public List<String> members;
+    public long cursor;
+    public boolean leaderless;
 
     Shard(Found founding) {
       this.founding = founding;
@@ -68,26 +68,26 @@ final class FakeShards {
     }
   }
 
-  final TreeMap<Integer, Shard> shards = new TreeMap<>();
+  public final TreeMap<Integer, Shard> shards = new TreeMap<>();
 
   /** Entries that move the cursor and do nothing else, to plant drift. */
-  Predicate<Entry> skipped = _ -> false;
+  public Predicate<Entry> skipped = _ -> false;
 
-  final Map<String, Long> spareBytes = new HashMap<>();
+  public final Map<String, Long> spareBytes = new HashMap<>();
 
   /** What a shard says of a database that it does not hold. */
   Failure absence = Code.NOT_FOUND.because("no such object");
 
-  Stage answerToBar = Stage.BARRED;
+  public Stage answerToBar = Stage.BARRED;
 
   /** They take no entry, and describe no database. */
-  boolean areHung;
+  public boolean areHung;
 
-  Predicate<String> refusesToFound = _ -> false;
-  Predicate<ChangeMembers> neverSettles = _ -> false;
+  public Predicate<String> refusesToFound = _ -> false;
+  public Predicate<ChangeMembers> neverSettles = _ -> false;
 
   /** What its leader says of a data shard. */
-  IntFunction<ShardLoad> load = shard -> ShardLoad.newBuilder().setShard(shard).build();
+  public IntFunction<ShardLoad> load = shard -> ShardLoad.newBuilder().setShard(shard).build();
 
   /** What each sequence number has meant. It must never mean anything else. */
   private final Map<Long, Entry> seen = new HashMap<>();
@@ -125,15 +125,15 @@ final class FakeShards {
     context.loop().repeat(period, period, () -> heartbeat(context.name(), routing, period));
   }
 
-  List<Database> objects() {
+  public List<Database> objects() {
     return shards.values().stream().flatMap(shard -> shard.objects.values().stream()).toList();
   }
 
-  Shard of(Database database) {
+  public Shard of(Database database) {
     return shards.get(database.getRoute().getShard());
   }
 
-  boolean holds(Database database) {
+  public boolean holds(Database database) {
     return of(database).objects.containsKey(database.getRoute().getSequence());
   }
 

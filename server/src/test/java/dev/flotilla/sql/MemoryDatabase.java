@@ -28,18 +28,18 @@ public final class MemoryDatabase {
 
   public boolean overLimit;
   public boolean writesBlocked;
-  boolean refusesPushes;
-  long requestMillis = Long.MAX_VALUE;
-  long sizeLimitBytes = Long.MAX_VALUE;
-  long spareDiskBytes = Long.MAX_VALUE;
-  long diskReserveBytes;
-  boolean takesOnlyDeletes;
-  boolean unreadable;
+  public boolean refusesPushes;
+  public long requestMillis = Long.MAX_VALUE;
+  public long sizeLimitBytes = Long.MAX_VALUE;
+  public long spareDiskBytes = Long.MAX_VALUE;
+  public long diskReserveBytes;
+  public boolean takesOnlyDeletes;
+  public boolean unreadable;
 
   /** These may throw, as a brief turn's backing does. */
   public Runnable beforeRead = () -> {};
 
-  Runnable beforeProgress = () -> {};
+  public Runnable beforeProgress = () -> {};
 
   /** It may throw, as when the disk has no room for a large commit's entries. */
   public Runnable beforeTakingCommit = () -> {};
@@ -48,7 +48,7 @@ public final class MemoryDatabase {
   private long headId = IDS.incrementAndGet();
   private SchemaMemo headSchema = new SchemaMemo();
   boolean rationed;
-  boolean awaited;
+  public boolean awaited;
   public long account;
   private int deleteCeiling;
   private Backing writer;
@@ -71,7 +71,7 @@ public final class MemoryDatabase {
     sleep();
   }
 
-  boolean isLockedBy(Backing backing) {
+  public boolean isLockedBy(Backing backing) {
     return writer == backing;
   }
 
@@ -86,7 +86,7 @@ public final class MemoryDatabase {
   }
 
   /** Gives what throws away the commits that are made from now on. */
-  Runnable checkpoint() {
+  public Runnable checkpoint() {
     List<byte[]> pages = head;
     long id = headId;
     SchemaMemo schema = headSchema;
@@ -105,10 +105,10 @@ public final class MemoryDatabase {
     return view;
   }
 
-  static final class View implements Backing {
+  public static final class View implements Backing {
     private MemoryDatabase database;
 
-    void turnTo(MemoryDatabase other) {
+    public void turnTo(MemoryDatabase other) {
       database = other;
     }
 

@@ -20,12 +20,12 @@ import java.util.stream.Stream;
 
 /** Short ways to write Hrana requests, and to read their rows. */
 public final class Requests {
-  static final Nothing NOTHING = Nothing.getDefaultInstance();
-  static final StreamRequest CLOSE = StreamRequest.newBuilder().setClose(NOTHING).build();
+  public static final Nothing NOTHING = Nothing.getDefaultInstance();
+  public static final StreamRequest CLOSE = StreamRequest.newBuilder().setClose(NOTHING).build();
 
   private Requests() {}
 
-  static Stmt.Builder stmt(String sql, Object... args) {
+  public static Stmt.Builder stmt(String sql, Object... args) {
     Stmt.Builder stmt = Stmt.newBuilder().setSql(sql);
     for (Object arg : args) {
       stmt.addArgs(value(arg));
@@ -33,7 +33,7 @@ public final class Requests {
     return stmt;
   }
 
-  static Value value(Object value) {
+  public static Value value(Object value) {
     Value.Builder builder = Value.newBuilder();
     switch (value) {
       case null -> builder.setNull(NOTHING);
@@ -49,7 +49,7 @@ public final class Requests {
     return execute(stmt(sql, args));
   }
 
-  static StreamRequest execute(Stmt.Builder stmt) {
+  public static StreamRequest execute(Stmt.Builder stmt) {
     return StreamRequest.newBuilder().setExecute(Execute.newBuilder().setStmt(stmt)).build();
   }
 
@@ -61,31 +61,31 @@ public final class Requests {
     return StreamRequest.newBuilder().setDescribe(SqlText.newBuilder().setSql(sql)).build();
   }
 
-  static StreamRequest store(int id, String sql) {
+  public static StreamRequest store(int id, String sql) {
     return StreamRequest.newBuilder()
         .setStoreSql(StoreSql.newBuilder().setSqlId(id).setSql(sql))
         .build();
   }
 
-  static StreamRequest batch(Step... steps) {
+  public static StreamRequest batch(Step... steps) {
     return StreamRequest.newBuilder()
         .setBatch(RunBatch.newBuilder().setBatch(StepList.newBuilder().addAllSteps(List.of(steps))))
         .build();
   }
 
-  static StreamRequest batchOf(String... statements) {
+  public static StreamRequest batchOf(String... statements) {
     return batch(Stream.of(statements).map(Requests::step).toArray(Step[]::new));
   }
 
-  static Step step(String sql) {
+  public static Step step(String sql) {
     return Step.newBuilder().setStmt(stmt(sql)).build();
   }
 
-  static Step step(Condition.Builder condition, String sql) {
+  public static Step step(Condition.Builder condition, String sql) {
     return step(sql).toBuilder().setCondition(condition).build();
   }
 
-  static Condition.Builder ok(int step) {
+  public static Condition.Builder ok(int step) {
     return Condition.newBuilder().setStepOk(step);
   }
 

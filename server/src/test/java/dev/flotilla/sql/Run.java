@@ -18,12 +18,12 @@ public final class Run {
   private final Session session;
   private final Buffer answer = new Buffer();
 
-  Run(Session session, Grant grant, long deadlineNanos, StreamRequest... requests) {
+  public Run(Session session, Grant grant, long deadlineNanos, StreamRequest... requests) {
     this.session = session;
     session.start(encode(requests), answer, grant, deadlineNanos);
   }
 
-  static Buffer encode(StreamRequest... requests) {
+  public static Buffer encode(StreamRequest... requests) {
     return Buffer.of(PipelineRequest.newBuilder().addAllRequests(List.of(requests)).build());
   }
 
@@ -40,7 +40,7 @@ public final class Run {
     return parsed.getResultsList();
   }
 
-  boolean closedStream() {
+  public boolean closedStream() {
     return session.closedStream();
   }
 

@@ -41,7 +41,7 @@ public abstract class SessionFixture {
 
   private final List<Client> clients = new ArrayList<>();
   public Sessions sessions;
-  Scratch scratch;
+  public Scratch scratch;
 
   public Client connect() {
     if (sessions == null) {
@@ -86,7 +86,7 @@ public abstract class SessionFixture {
     setLimit("transactionBytes", bytes);
   }
 
-  void setLimit(String name, int bytes) {
+  public void setLimit(String name, int bytes) {
     ObjectMapper json = new ObjectMapper();
     limits = json.convertValue(json.<ObjectNode>valueToTree(limits).put(name, bytes), Limits.class);
   }
@@ -109,7 +109,7 @@ public abstract class SessionFixture {
   }
 
   public final class Client {
-    final Backing backing = database.newBacking();
+    public final Backing backing = database.newBacking();
     public final Session session = sessions.open(backing);
     public boolean readOnly;
     public Grant grant = Grant.getDefaultInstance();

@@ -24,7 +24,7 @@ import picocli.CommandLine.Option;
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     description = "Counts the work of the busiest node of each kind in a large fleet.")
-final class Census implements Runnable {
+public final class Census implements Runnable {
   private static final Duration IDLE = Duration.ofSeconds(10);
   private static final int METHODS_SHOWN = 5;
 
@@ -79,14 +79,14 @@ final class Census implements Runnable {
   }
 
   /** The nodes of each kind. A node counts as the first of these that it is. */
-  static Map<String, List<String>> kinds(Fleet fleet) {
+  public static Map<String, List<String>> kinds(Fleet fleet) {
     Map<String, NodeStatus> reports = fleet.reports();
     return reports.keySet().stream()
         .collect(
             groupingBy(node -> kindOf(fleet, node, reports.get(node)), TreeMap::new, toList()));
   }
 
-  static double longestUsageLagMillis(World world) {
+  public static double longestUsageLagMillis(World world) {
     return world.machines().stream()
         .flatMap(
             machine -> machine.context().metrics().find("flotilla.usage.lag").timers().stream())

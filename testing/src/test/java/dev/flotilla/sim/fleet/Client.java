@@ -1,7 +1,7 @@
 package dev.flotilla.sim.fleet;
 
-import static dev.flotilla.sim.fleet.Check.EXPECTED_ERRORS;
-import static dev.flotilla.sim.fleet.Check.NO_HUNG_CALL;
+import static dev.flotilla.sim.fleet.judge.Check.EXPECTED_ERRORS;
+import static dev.flotilla.sim.fleet.judge.Check.NO_HUNG_CALL;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.edge.ClientLoop;
@@ -27,9 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes calls to edges, from outside every partition, and sees that each one is answered. */
-final class Client {
-  static final Duration CHANGE_DEADLINE = Duration.ofSeconds(3);
-  static final Duration OTHER_DEADLINE = Duration.ofSeconds(45);
+public final class Client {
+  public static final Duration CHANGE_DEADLINE = Duration.ofSeconds(3);
+  public static final Duration OTHER_DEADLINE = Duration.ofSeconds(45);
 
   private static final Logger LOG = LoggerFactory.getLogger(Client.class);
   private static final Duration SWEEP = Duration.ofMillis(100);
@@ -45,14 +45,14 @@ final class Client {
   private long calls;
   private long successes;
 
-  Client(Fleet fleet) {
+  public Client(Fleet fleet) {
     this.fleet = fleet;
     this.world = fleet.world();
     sweep();
   }
 
   /** A call whose time runs from now, even if its edge is paused. */
-  <T> CompletableFuture<Reply<T>> change(
+  public <T> CompletableFuture<Reply<T>> change(
       Machine chosen, String what, BiFunction<Edge, Deadline, CompletableFuture<T>> action) {
     // Deadlines rest on their edge's clock, as the fault model says, and reads do not.
     Machine edge = chosen.name().equals(Scenario.UNSTEADY) ? fleet.edges().getFirst() : chosen;
@@ -61,7 +61,7 @@ final class Client {
   }
 
   /** The future never fails. An edge that is down refuses, and one that dies leaves it unknown. */
-  <T> CompletableFuture<Reply<T>> call(
+  public <T> CompletableFuture<Reply<T>> call(
       Machine edge, String what, Duration deadline, Function<Edge, CompletableFuture<T>> action) {
     return send(
         edge,
@@ -71,7 +71,7 @@ final class Client {
   }
 
   /** A call that enters where a real client's query does: on a loop that serves clients. */
-  CompletableFuture<Reply<Queries.Result>> query(
+  public CompletableFuture<Reply<Queries.Result>> query(
       Machine edge, String what, Function<ClientLoop, CompletableFuture<Queries.Result>> action) {
     return send(
         edge,
@@ -100,11 +100,11 @@ final class Client {
   }
 
   /** Shows {@code next} each reply, in place of any earlier observer. */
-  void observe(Consumer<Reply<?>> next) {
+  public void observe(Consumer<Reply<?>> next) {
     observer = next;
   }
 
-  int inFlight() {
+  public int inFlight() {
     return pending.size();
   }
 
@@ -124,7 +124,7 @@ final class Client {
   }
 
   /** The true time, nudged so that it orders everything that the client does. */
-  long stamp() {
+  public long stamp() {
     lastStamp = Math.max(lastStamp + 1, world.nanos());
     return lastStamp;
   }

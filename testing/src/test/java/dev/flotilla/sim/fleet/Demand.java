@@ -26,7 +26,7 @@ import java.util.function.Function;
 import org.HdrHistogram.Histogram;
 
 /** Creates, deletes and writes at steady rates, at every edge of a fleet. */
-final class Demand {
+public final class Demand {
   private static final List<StreamRequest> WRITE =
       List.of(
           Sql.chain(
@@ -37,8 +37,8 @@ final class Demand {
 
   private record Home(Machine edge, Database database) {}
 
-  final Histogram createMillis = new Histogram(2);
-  final Multiset<String> failures = TreeMultiset.create();
+  public final Histogram createMillis = new Histogram(2);
+  public final Multiset<String> failures = TreeMultiset.create();
 
   private final Fleet fleet;
   private final World world;
@@ -49,7 +49,7 @@ final class Demand {
   private boolean running;
 
   /** Makes the accounts, and the databases that will be written. */
-  Demand(Fleet fleet, int accountCount, int databases) {
+  public Demand(Fleet fleet, int accountCount, int databases) {
     this.fleet = fleet;
     this.world = fleet.world();
     this.edges = fleet.edges();
@@ -78,7 +78,7 @@ final class Demand {
   }
 
   /** Each database is deleted as soon as it has been made. */
-  void start(int createsPerSecond, int writesPerSecond) {
+  public void start(int createsPerSecond, int writesPerSecond) {
     running = true;
     createMillis.reset();
     repeat(createsPerSecond, this::createAndDelete);
@@ -86,11 +86,11 @@ final class Demand {
   }
 
   /** Makes no more creates at these edges. */
-  void avoid(List<String> nodes) {
+  public void avoid(List<String> nodes) {
     edges = edges.stream().filter(edge -> !nodes.contains(edge.name())).toList();
   }
 
-  void stop() {
+  public void stop() {
     running = false;
   }
 
@@ -122,17 +122,17 @@ final class Demand {
     at(home.edge(), edge -> write(edge, home.database()));
   }
 
-  static CompletableFuture<?> write(Edge edge, Database database) {
+  public static CompletableFuture<?> write(Edge edge, Database database) {
     return run(edge, database, WRITE);
   }
 
-  static CompletableFuture<?> write(Edge edge, Database database, String sql) {
+  public static CompletableFuture<?> write(Edge edge, Database database, String sql) {
     Stmt statement = Stmt.newBuilder().setSql(sql).build();
     return run(edge, database, List.of(Sql.chain(List.of(statement)), Sql.CLOSE));
   }
 
   /** How many of those writes the database has. */
-  static CompletableFuture<Long> count(Edge edge, Database database) {
+  public static CompletableFuture<Long> count(Edge edge, Database database) {
     Stmt count = Stmt.newBuilder().setSql("SELECT count(*) FROM t").setWantRows(true).build();
     return run(edge, database, List.of(Sql.chain(List.of(count)), Sql.CLOSE))
         .thenApply(result -> Typed.answer(result.answer()).getResults(0).getOk().getBatch())

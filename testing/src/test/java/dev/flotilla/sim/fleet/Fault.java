@@ -4,7 +4,7 @@ import java.util.EnumSet;
 import java.util.Set;
 
 /** What {@link Nemesis} can do to a fleet. */
-enum Fault {
+public enum Fault {
   CRASH,
   POWER_LOSS,
   /** A node hands its shards over, and then restarts. */

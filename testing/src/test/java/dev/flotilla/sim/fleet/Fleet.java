@@ -1,7 +1,7 @@
 package dev.flotilla.sim.fleet;
 
-import static dev.flotilla.sim.fleet.Check.IDENTICAL_REPLICAS;
-import static dev.flotilla.sim.fleet.Check.PROGRESS;
+import static dev.flotilla.sim.fleet.judge.Check.IDENTICAL_REPLICAS;
+import static dev.flotilla.sim.fleet.judge.Check.PROGRESS;
 
 import dev.flotilla.control.Control;
 import dev.flotilla.control.placement.Policy;
@@ -19,6 +19,7 @@ import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.workload.Life;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.pipeline.Session;
 import dev.flotilla.sql.pipeline.Sessions;
@@ -47,9 +48,9 @@ import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /** The production roles, running on every machine of a world. */
-final class Fleet implements AutoCloseable {
+public final class Fleet implements AutoCloseable {
   /** How long a fleet may take to recover once its faults have ended. */
-  static final Duration PATIENCE = Duration.ofSeconds(30);
+  public static final Duration PATIENCE = Duration.ofSeconds(30);
 
   /** Scrubs are paced, and a scenario's small chunks make them slower still. */
   private static final Duration SCRUB_PATIENCE = Duration.ofMinutes(5);
@@ -123,37 +124,37 @@ final class Fleet implements AutoCloseable {
             : Stream.generate(machine::newLoop).limit(count).toList());
   }
 
-  World world() {
+  public World world() {
     return world;
   }
 
   /** From now on only the control nodes see how far the shards come. */
-  void blindRoutingWitnesses() {
+  public void blindRoutingWitnesses() {
     world
         .network()
         .dropIf(it ->
             it.body() instanceof HostPoll && !world.machine(it.from()).node().has(Role.CONTROL));
   }
 
-  MemoryCatalogStore store() {
+  public MemoryCatalogStore store() {
     return store;
   }
 
   /** The hosts that the fleet was founded with. */
-  int foundingHosts() {
+  public int foundingHosts() {
     return scenario.topology().with(Role.HOST).size();
   }
 
   /** The edges that callers use. A {@link Reshaper} changes the list. */
-  List<Machine> edges() {
+  public List<Machine> edges() {
     return edges;
   }
 
-  Machine anyEdge() {
+  public Machine anyEdge() {
     return edges.get(world.random().nextInt(edges.size()));
   }
 
-  Edge edge(Machine machine) {
+  public Edge edge(Machine machine) {
     return roles.get(machine.name()).edge().orElseThrow();
   }
 
@@ -163,7 +164,7 @@ final class Fleet implements AutoCloseable {
     return loops.size() == 1 ? loops.getFirst() : loops.get(world.random().nextInt(loops.size()));
   }
 
-  TrackedSessions sessions() {
+  public TrackedSessions sessions() {
     return sessions;
   }
 
@@ -171,18 +172,18 @@ final class Fleet implements AutoCloseable {
     return roles.get(machine.name()).control().orElseThrow();
   }
 
-  Machine sequencer() {
+  public Machine sequencer() {
     return world.machines().stream()
         .filter(it -> it.isUp() && reports().get(it.name()).hasSequencerEpoch())
         .findFirst()
         .orElseThrow();
   }
 
-  Replicas replicas(Machine machine) {
+  public Replicas replicas(Machine machine) {
     return roles.get(machine.name()).replicas().orElseThrow();
   }
 
-  CompletableFuture<Void> handOver(Machine machine) {
+  public CompletableFuture<Void> handOver(Machine machine) {
     return roles.get(machine.name()).handOver();
   }
 
@@ -203,12 +204,12 @@ final class Fleet implements AutoCloseable {
     machine.disk().tamper(damage);
   }
 
-  boolean wasDamaged(String node) {
+  public boolean wasDamaged(String node) {
     return damaged.contains(node);
   }
 
   /** What each node that is up says of itself. */
-  Map<String, NodeStatus> reports() {
+  public Map<String, NodeStatus> reports() {
     Map<String, NodeStatus> reports = new LinkedHashMap<>();
     for (Machine machine : world.machines()) {
       if (machine.isUp()) {
@@ -219,16 +220,16 @@ final class Fleet implements AutoCloseable {
   }
 
   /** Since when no fault has touched the sites, or never. The centre may be in any state. */
-  long healthySince() {
+  public long healthySince() {
     return healthySince;
   }
 
-  void expectTrouble() {
+  public void expectTrouble() {
     healthySince = Life.NEVER;
   }
 
   /** Waits until every replica has caught up, and then compares their disks. */
-  void awaitHealth() {
+  public void awaitHealth() {
     Duration patience = damaged.isEmpty() ? PATIENCE : SCRUB_PATIENCE;
     long deadline = world.nanos() + patience.toNanos();
     while (true) {

@@ -24,10 +24,10 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** The production backup on every node of a fleet, its places, and their faults. */
-final class FleetBackup implements AutoCloseable {
-  static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
+public final class FleetBackup implements AutoCloseable {
+  public static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
 
-  final SimBucket main;
+  public final SimBucket main;
 
   private final World world;
   private final Duration retention;
@@ -37,7 +37,7 @@ final class FleetBackup implements AutoCloseable {
   private final Timetable timetable;
 
   /** Call it before the boot. */
-  FleetBackup(Fleet fleet, Duration retention, boolean isBucket, UploadSizes sizes) {
+  public FleetBackup(Fleet fleet, Duration retention, boolean isBucket, UploadSizes sizes) {
     this.sizes = sizes;
     this.world = fleet.world();
     this.retention = retention;
@@ -63,12 +63,12 @@ final class FleetBackup implements AutoCloseable {
     return backup;
   }
 
-  List<SimBucket> places() {
+  public List<SimBucket> places() {
     return Stream.concat(Stream.of(main), regions.values().stream()).toList();
   }
 
   /** What the places hold, for a check. */
-  Backup stored() {
+  public Backup stored() {
     return seenAs(SimBucket::objects);
   }
 

@@ -13,6 +13,7 @@ import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.judge.Check;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -23,30 +24,30 @@ import java.util.Set;
  * A large fleet with production's settings. Its regions stand in a ring, with the centre beside the
  * first. Every node of a site is an edge and a host, and the first two are routing replicas too.
  */
-record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerSecond) {
+public record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerSecond) {
   private static final long MILLISECOND = 1_000_000;
   private static final String CENTRE = "region-0";
 
-  Globe(int regions, int sitesPerRegion, int nodesPerSite) {
+  public Globe(int regions, int sitesPerRegion, int nodesPerSite) {
     this(regions, sitesPerRegion, nodesPerSite, HotDatabases.HOT_PER_SECOND);
   }
 
   /** Boots the fleet, and waits until all of its shards have been founded. */
-  Fleet boot(long seed) {
+  public Fleet boot(long seed) {
     return boot(seed, Set.of());
   }
 
   /** The same, but for some nodes that no fleet file names, and that are not installed yet. */
-  Fleet boot(long seed, Set<String> joiners) {
+  public Fleet boot(long seed, Set<String> joiners) {
     return boot(seed, joiners, Limits.DEFAULT);
   }
 
-  Fleet boot(long seed, Set<String> joiners, Limits limits) {
+  public Fleet boot(long seed, Set<String> joiners, Limits limits) {
     return awaitFounding(switchOn(seed, joiners, limits));
   }
 
   /** The same, on nodes that run only the levels of another release. */
-  Fleet bootAs(long seed, Release release) {
+  public Fleet bootAs(long seed, Release release) {
     Fleet fleet = switchOn(seed, Set.of(), Limits.DEFAULT);
     fleet.world().machines().forEach(it -> it.restartAs(release));
     return awaitFounding(fleet);
@@ -63,7 +64,7 @@ record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotReadsPerS
   }
 
   /** Boots the fleet, and lets no time pass. */
-  Fleet switchOn(long seed, Set<String> joiners, Limits limits) {
+  public Fleet switchOn(long seed, Set<String> joiners, Limits limits) {
     Topology founders =
         new Topology(
             topology().nodes().stream().filter(it -> !joiners.contains(it.name())).toList());

@@ -8,6 +8,7 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.Typed;
 import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.fleet.judge.Check;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.BatchResult;
@@ -20,7 +21,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 
 /** A database of numbers in an account of its own, for runs in which writes may be lost. */
-final class Notebook {
+public final class Notebook {
   private final Fleet fleet;
   private final Client client;
   private final Database database;
@@ -28,7 +29,7 @@ final class Notebook {
   private long lastNumber;
 
   /** Creates it near {@code edge}. The fleet must be healthy. */
-  Notebook(Fleet fleet, Client client, Machine edge, String slug) {
+  public Notebook(Fleet fleet, Client client, Machine edge, String slug) {
     this.fleet = fleet;
     this.client = client;
     var accounts = fleet.edge(edge).management().accounts();
@@ -46,23 +47,23 @@ final class Notebook {
     Check.PROGRESS.require(succeeded(reply), "%s", reply);
   }
 
-  int shard() {
+  public int shard() {
     return database.getRoute().getShard();
   }
 
   /** The numbers whose writes have been confirmed so far. */
-  Set<Long> confirmed() {
+  public Set<Long> confirmed() {
     return new TreeSet<>(confirmed);
   }
 
   /** Writes the next number, and says whether that was confirmed. */
-  CompletableFuture<Boolean> write(Machine edge) {
+  public CompletableFuture<Boolean> write(Machine edge) {
     long number = ++lastNumber;
     return run(edge, "INSERT INTO t VALUES (" + number + ")")
         .thenApply(reply -> succeeded(reply) && confirmed.add(number));
   }
 
-  Reply<List<Long>> read(Machine edge) {
+  public Reply<List<Long>> read(Machine edge) {
     Reply<Queries.Result> reply = fleet.world().await(run(edge, "SELECT number FROM t"));
     List<Long> numbers =
         reply.ok()

@@ -8,6 +8,7 @@ import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.judge.Check;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -21,24 +22,24 @@ import java.util.stream.Stream;
  * A fleet with one database. Its shard is on a, b and c, which a leads, and its client is at
  * another site. The fleet has enough sites for the catalog to do without those three.
  */
-final class OneShard implements AutoCloseable {
-  static final Globe GLOBE = new Globe(1, 7, 1);
+public final class OneShard implements AutoCloseable {
+  public static final Globe GLOBE = new Globe(1, 7, 1);
 
-  final Fleet fleet;
-  final World world;
-  final int number;
-  final Machine a;
-  final Machine b;
-  final Machine c;
-  final Machine client;
-  final Claims.Api account;
+  public final Fleet fleet;
+  public final World world;
+  public final int number;
+  public final Machine a;
+  public final Machine b;
+  public final Machine c;
+  public final Machine client;
+  public final Claims.Api account;
   private final Database database;
 
-  OneShard() {
+  public OneShard() {
     this(GLOBE.boot(1));
   }
 
-  OneShard(Fleet fleet) {
+  public OneShard(Fleet fleet) {
     this.fleet = fleet;
     this.world = fleet.world();
     Edge edge = fleet.edge(fleet.edges().getFirst());
@@ -59,37 +60,37 @@ final class OneShard implements AutoCloseable {
     client = fleet.edges().stream().filter(it -> !members.contains(it)).findFirst().orElseThrow();
   }
 
-  void write(int times) {
+  public void write(int times) {
     for (int i = 0; i < times; i++) {
       world.await(writeAt(client));
     }
   }
 
-  CompletableFuture<?> writeAt(Machine edge) {
+  public CompletableFuture<?> writeAt(Machine edge) {
     return Demand.write(fleet.edge(edge), database);
   }
 
-  CompletableFuture<Long> countAt(Machine edge) {
+  public CompletableFuture<Long> countAt(Machine edge) {
     return Demand.count(fleet.edge(edge), database);
   }
 
-  long count() {
+  public long count() {
     return world.await(countAt(client));
   }
 
-  CompletableFuture<List<String>> override() {
+  public CompletableFuture<List<String>> override() {
     Deadline now = new Deadline(client.context().loop());
     return fleet.edge(client).management().fleet().override(number, now);
   }
 
-  Optional<ReplicaStatus> replica(Machine host) {
+  public Optional<ReplicaStatus> replica(Machine host) {
     return fleet.reports().get(host.name()).getReplicasList().stream()
         .filter(it -> it.getShard() == number)
         .findFirst();
   }
 
   /** Waits until all three members vote, and have applied the same entries. */
-  void awaitThreeCopies() {
+  public void awaitThreeCopies() {
     for (int seconds = 0; !hasThreeCopies(); seconds++) {
       Check.PROGRESS.require(seconds < 30, "%s", List.of(replica(a), replica(b), replica(c)));
       runSeconds(1);
@@ -103,19 +104,19 @@ final class OneShard implements AutoCloseable {
         && copies.stream().map(ReplicaStatus::getAppliedIndex).distinct().count() == 1;
   }
 
-  long eraAt(Machine host) {
+  public long eraAt(Machine host) {
     return replica(host).orElseThrow().getTerm() >>> 32;
   }
 
-  Machine sequencer() {
+  public Machine sequencer() {
     return fleet.sequencer();
   }
 
-  void runSeconds(int seconds) {
+  public void runSeconds(int seconds) {
     world.runFor(ofSeconds(seconds));
   }
 
-  static void restartEmpty(Machine machine) {
+  public static void restartEmpty(Machine machine) {
     machine.crash();
     machine.disk().wipe();
     machine.restart();

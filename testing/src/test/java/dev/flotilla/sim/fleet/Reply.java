@@ -8,26 +8,26 @@ import dev.flotilla.runtime.Failure.Code;
  *
  * @param sentAt true time in nanoseconds; no two sendings or answers share one
  */
-record Reply<T>(String call, long sentAt, long answeredAt, T value, Failure failure) {
-  boolean ok() {
+public record Reply<T>(String call, long sentAt, long answeredAt, T value, Failure failure) {
+  public boolean ok() {
     return failure == null;
   }
 
-  boolean is(Code code) {
+  public boolean is(Code code) {
     return failure != null && failure.code() == code;
   }
 
-  boolean unknown() {
+  public boolean unknown() {
     return failure != null && failure.mayHaveApplied();
   }
 
   /** A repeat may get the first answer, which is only as fresh as the first attempt. */
-  Reply<T> asIfSentAt(long firstSentAt) {
+  public Reply<T> asIfSentAt(long firstSentAt) {
     return new Reply<>(call, firstSentAt, answeredAt, value, failure);
   }
 
   /** Refused for now, with 429 or 503. */
-  boolean isTransient() {
+  public boolean isTransient() {
     return failure != null && (failure.code().httpStatus() == 503 || is(Code.OVERLOADED));
   }
 

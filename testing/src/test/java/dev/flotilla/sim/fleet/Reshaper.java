@@ -8,6 +8,8 @@ import dev.flotilla.fleet.Topology.Node;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.judge.Check;
+import dev.flotilla.sim.fleet.workload.Life;
 import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.NodeRecord.State;
 import dev.flotilla.wire.status.NodeStatus;

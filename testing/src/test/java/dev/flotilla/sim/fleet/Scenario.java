@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
  * @param clockDrift the share by which a monotonic clock may run fast or slow
  * @param isLong the storm is long enough for the feed to be trimmed while one node is away
  */
-record Scenario(
+public record Scenario(
     Topology topology,
     Set<Fault> faults,
     Tuning tuning,
@@ -38,7 +38,7 @@ record Scenario(
     boolean isLong) {
 
   /** Short time-outs, so that a run of seconds meets them. */
-  static final Limits LIMITS = shortened(Limits.DEFAULT);
+  public static final Limits LIMITS = shortened(Limits.DEFAULT);
 
   /** The one node whose clock may stop. Two such could cause a stale read. */
   static final String UNSTEADY = "site-1-unsteady";
@@ -88,12 +88,12 @@ record Scenario(
         isLong);
   }
 
-  boolean hasReadRegions() {
+  public boolean hasReadRegions() {
     return faults.contains(Fault.STOPPED_CLOCK);
   }
 
   /** Whether callers can make a database hot. */
-  boolean spreadsReads() {
+  public boolean spreadsReads() {
     return hotReadsPerSecond < HotDatabases.HOT_PER_SECOND;
   }
 

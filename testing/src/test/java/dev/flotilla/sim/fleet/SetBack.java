@@ -1,7 +1,7 @@
 package dev.flotilla.sim.fleet;
 
-import static dev.flotilla.sim.fleet.Check.LOSS_IS_LOUD;
-import static dev.flotilla.sim.fleet.Check.PROGRESS;
+import static dev.flotilla.sim.fleet.judge.Check.LOSS_IS_LOUD;
+import static dev.flotilla.sim.fleet.judge.Check.PROGRESS;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
@@ -14,6 +14,7 @@ import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Simulation.Summary;
+import dev.flotilla.sim.fleet.judge.Histories;
 import dev.flotilla.wire.raft.Stamp;
 import dev.flotilla.wire.status.ReplicaStatus;
 import java.time.Duration;

@@ -3,6 +3,7 @@ package dev.flotilla.sim.fleet;
 import ch.qos.logback.classic.Level;
 import dev.flotilla.sim.Logs;
 import dev.flotilla.sim.fleet.Simulation.Summary;
+import dev.flotilla.sim.fleet.judge.Check;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;

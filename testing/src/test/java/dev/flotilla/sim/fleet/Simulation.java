@@ -2,6 +2,19 @@ package dev.flotilla.sim.fleet;
 
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.sim.World;
+import dev.flotilla.sim.fleet.judge.Audit;
+import dev.flotilla.sim.fleet.judge.BackupPromises;
+import dev.flotilla.sim.fleet.judge.Check;
+import dev.flotilla.sim.fleet.judge.ConfirmedAnswers;
+import dev.flotilla.sim.fleet.judge.FeedInvariants;
+import dev.flotilla.sim.fleet.judge.MoveInvariants;
+import dev.flotilla.sim.fleet.judge.RaftInvariants;
+import dev.flotilla.sim.fleet.judge.RoutingPromises;
+import dev.flotilla.sim.fleet.workload.Life;
+import dev.flotilla.sim.fleet.workload.Management;
+import dev.flotilla.sim.fleet.workload.Tenant;
+import dev.flotilla.sim.fleet.workload.Transactions;
+import dev.flotilla.sim.fleet.workload.Workload;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -13,11 +26,12 @@ import org.slf4j.LoggerFactory;
  * One seed's run: a fleet starts from nothing, works through one or two storms of faults, and after
  * each one must heal and pass an audit.
  */
-final class Simulation implements AutoCloseable {
+public final class Simulation implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Simulation.class);
 
   /** What a clean run did. Two runs of one seed give the same. */
-  record Summary(long events, long nanos, long calls, long successes, int faults, long traceHash) {}
+  public record Summary(
+      long events, long nanos, long calls, long successes, int faults, long traceHash) {}
 
   private final Scenario scenario;
   private final Reshaping reshaping;
@@ -66,7 +80,7 @@ final class Simulation implements AutoCloseable {
    * The same, on a fleet whose backup has faults too. It ends with the loss of every host's disk.
    * The checks compare dates, so no clock jumps. In half of the runs the stores are cold.
    */
-  static Summary runWithBackup(long seed) {
+  public static Summary runWithBackup(long seed) {
     Scenario scenario = scenario(seed);
     scenario.faults().remove(Fault.CLOCK_JUMP);
     scenario.faults().add(Fault.PLANNED_RESTART);

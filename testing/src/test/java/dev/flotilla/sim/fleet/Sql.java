@@ -1,5 +1,6 @@
 package dev.flotilla.sim.fleet;
 
+import dev.flotilla.sim.fleet.workload.Write;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.RunBatch;
@@ -14,36 +15,36 @@ import java.util.List;
  * The workload's statements. Each row carries padding of a random size, so that pages split, free
  * and overflow, and a constraint ties the padding to its row, so that an integrity check reads it.
  */
-final class Sql {
-  static final Stmt BEGIN = of("BEGIN");
-  static final Stmt BEGIN_IMMEDIATE = of("BEGIN IMMEDIATE");
-  static final Stmt COMMIT = of("COMMIT");
-  static final Stmt ROLLBACK = of("ROLLBACK");
-  static final Stmt NOTHING = of("SELECT 1");
-  static final Stmt READ = of("SELECT number FROM log ORDER BY position");
-  static final Stmt INTEGRITY_CHECK = of("PRAGMA integrity_check");
-  static final Stmt PAGE_COUNT = of("PRAGMA page_count");
-  static final Stmt FREE_PAGES = of("PRAGMA freelist_count");
-  static final Stmt CREATE =
+public final class Sql {
+  public static final Stmt BEGIN = of("BEGIN");
+  public static final Stmt BEGIN_IMMEDIATE = of("BEGIN IMMEDIATE");
+  public static final Stmt COMMIT = of("COMMIT");
+  public static final Stmt ROLLBACK = of("ROLLBACK");
+  public static final Stmt NOTHING = of("SELECT 1");
+  public static final Stmt READ = of("SELECT number FROM log ORDER BY position");
+  public static final Stmt INTEGRITY_CHECK = of("PRAGMA integrity_check");
+  public static final Stmt PAGE_COUNT = of("PRAGMA page_count");
+  public static final Stmt FREE_PAGES = of("PRAGMA freelist_count");
+  public static final Stmt CREATE =
       of(
           """
           CREATE TABLE IF NOT EXISTS log (position INTEGER PRIMARY KEY, number, size, padding,
             CHECK (padding = printf('%.*c', size, char(97 + size % 26))))\
           """);
 
-  static final StreamRequest CLOSE =
+  public static final StreamRequest CLOSE =
       StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
 
   private Sql() {}
 
-  static Stmt append(Write write, int size) {
+  public static Stmt append(Write write, int size) {
     return of(
         "INSERT INTO log VALUES (NULL, ?1, ?2, printf('%.*c', ?2, char(97 + ?2 % 26)))",
         write.number, size);
   }
 
   /** Changes exactly one row of a table that is not empty. */
-  static Stmt resize(int row, int size) {
+  public static Stmt resize(int row, int size) {
     return of(
         """
         UPDATE log SET size = ?2, padding = printf('%.*c', ?2, char(97 + ?2 % 26))
@@ -53,7 +54,7 @@ final class Sql {
   }
 
   /** A batch that stops at its first error. */
-  static StreamRequest chain(List<Stmt> statements) {
+  public static StreamRequest chain(List<Stmt> statements) {
     StepList.Builder steps = StepList.newBuilder();
     for (Stmt statement : statements) {
       Step.Builder step = Step.newBuilder().setStmt(statement);

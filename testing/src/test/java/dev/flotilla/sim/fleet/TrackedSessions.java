@@ -22,7 +22,7 @@ import java.util.Set;
  * Real SQLite sessions, made fit for a simulation. A simulated crash does not free their memory, so
  * the end of the run does. Their true size follows malloc and would not replay, so it is fixed.
  */
-final class TrackedSessions implements AutoCloseable {
+public final class TrackedSessions implements AutoCloseable {
   private static final long SESSION_BYTES = 48 << 10;
 
   private final Set<Session> open = new LinkedHashSet<>();
@@ -39,7 +39,7 @@ final class TrackedSessions implements AutoCloseable {
    * When a leader last began to run this very buffer, which only an edge's own host is given.
    * Otherwise zero. A copy does not count, since it cannot know of a delete after its question.
    */
-  long leaderRanAt(Buffer requests) {
+  public long leaderRanAt(Buffer requests) {
     return leaderRanAt.getOrDefault(requests, 0L);
   }
 

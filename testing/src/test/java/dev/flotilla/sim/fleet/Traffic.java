@@ -14,15 +14,15 @@ import java.util.Map;
 import java.util.function.ToDoubleFunction;
 
 /** What each node sent, received and ran in a stretch of time. Rates are for one second. */
-final class Traffic {
+public final class Traffic {
   /**
    * One node's share. A packet is what a connection carries one way at one instant, or in one step
    * of its pace.
    */
-  static final class Load {
+  public static final class Load {
     final Map<String, Double> messagesByMethod = new HashMap<>();
-    double messages;
-    double packets;
+    public double messages;
+    public double packets;
     double bytes;
     double tasks;
 
@@ -42,7 +42,7 @@ final class Traffic {
   private boolean counting = true;
 
   /** Runs the world for {@code period}, and counts. */
-  Traffic(World world, Duration period) {
+  public Traffic(World world, Duration period) {
     this.world = world;
     this.weight = 1e9 / period.toNanos();
     for (Machine machine : world.machines()) {
@@ -54,11 +54,11 @@ final class Traffic {
     world.machines().forEach(machine -> of(machine.name()).tasks += weight * machine.tasks());
   }
 
-  Load of(String node) {
+  public Load of(String node) {
     return loads.get(node);
   }
 
-  Load busiest(List<String> nodes, ToDoubleFunction<Load> measure) {
+  public Load busiest(List<String> nodes, ToDoubleFunction<Load> measure) {
     return nodes.stream().map(this::of).max(comparingDouble(measure)).orElseThrow();
   }
 
