@@ -44,6 +44,29 @@ class RecentWritesTest {
     assertThat(settle(1, 8).getNotAppliedWithinNanos()).isPositive();
   }
 
+  @Test
+  void aReceiptIsFoundThoughItCameAfterASearch() {
+    add(1, 1, 20);
+    assertThat(settle(1, 2).hasApplied()).isFalse();
+    add(1, 2, 21);
+    assertThat(settle(1, 2).getApplied().getAnswer()).hasSize(21);
+  }
+
+  @Test
+  void eachAttemptGetsItsOwnLastReceiptAmongThoseWithTheSameHash() {
+    for (int number = 1; number < 2_000; number++) {
+      add(2_000 - number, number, 1);
+      add(2_000 - number, number, number % 100);
+    }
+
+    for (int number = 1; number < 2_000; number += 7) {
+      Receipt found = settle(2_000 - number, number).getApplied();
+      assertThat(found.getAttempt()).isEqualTo(attempt(2_000 - number, number));
+      assertThat(found.getAnswer()).hasSize(number % 100);
+    }
+    assertThat(settle(-1, 2_001).hasApplied()).isFalse();
+  }
+
   private void add(long edge, long number, int answerBytes) {
     writes.add(
         Receipt.newBuilder()
