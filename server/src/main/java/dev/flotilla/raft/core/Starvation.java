@@ -15,8 +15,6 @@ public final class Starvation {
 
   private static final long LONG_WAIT_MILLIS = 100;
 
-  private static final int MAX_URGENCY = 10;
-
   /** Of its cores, or 0 if that is not known. */
   int cpuPercent;
 
@@ -42,10 +40,12 @@ public final class Starvation {
 
   /**
    * How much a heartbeat at which it would be relieved counts toward a hand-over. The longer a
-   * host's queries wait, the less time it has to see which shards it can keep.
+   * host's queries wait, the less time it has to see which shards it can keep. The harm of a
+   * growing queue goes with the square of its wait.
    */
   static int urgency(long ownStrainMillis) {
-    return Math.clamp(ownStrainMillis / LONG_WAIT_MILLIS, 1, MAX_URGENCY);
+    int waits = Math.clamp(ownStrainMillis / LONG_WAIT_MILLIS, 1, Timing.STABLE_TICKS);
+    return waits * waits;
   }
 
   private int clearlyMorePercent() {
