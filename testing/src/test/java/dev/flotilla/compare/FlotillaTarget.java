@@ -109,11 +109,11 @@ final class FlotillaTarget implements Target {
           HranaDatabase database =
               new HranaDatabase(tenant, clients, ORGANIZATION, created.required("jwt").asText());
           Database queried =
-              (write, id) ->
+              (query, id) ->
                   choice.send(
                       tenant,
                       edges.size(),
-                      edge -> database.query(edges.get(edge), via, write, id));
+                      edge -> database.query(edges.get(edge), via, query, id));
           return database.setUp(home).thenApply(_ -> queried);
         });
   }

@@ -2,14 +2,18 @@ package dev.flotilla.compare;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import dev.flotilla.compare.Meter.Measured;
 import dev.flotilla.compare.Meter.Sent;
+import dev.flotilla.compare.Target.Database;
 import dev.flotilla.compare.Target.Item;
+import dev.flotilla.compare.Tenant.Query;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The ways in which the comparison could flatter a system. */
@@ -39,6 +44,13 @@ final class HarnessTest {
     Workload workload = new Workload(answering(id -> new Item(0, other.label(id))), 1);
 
     assertThatThrownBy(workload.create(TENANT)::join).hasMessageContaining("a wrong answer");
+  }
+
+  @Test
+  void aLargeDatabaseIsCheckedToItsLastRow() {
+    assertThatCode(() -> checkLarge(/* strayRow= */ -1)).doesNotThrowAnyException();
+    assertThatThrownBy(() -> checkLarge(Tenant.LARGE_ROWS - 1))
+        .hasMessage("large0, rows 840000 to 849999: a wrong answer");
   }
 
   @Test
@@ -88,11 +100,34 @@ final class HarnessTest {
     }
   }
 
+  /** Nothing is written, so the stray row's count of 1 is wrong. */
+  private static void checkLarge(int strayRow) {
+    Tenant large = new Tenant(0, false, Tenant.LARGE_ROWS);
+    IntFunction<Item> survey =
+        first ->
+            new Item(
+                Tenant.SURVEYED_ROWS,
+                IntStream.range(first, first + Tenant.SURVEYED_ROWS)
+                    .mapToObj(id -> id == strayRow ? "1" : "0")
+                    .collect(joining(",")));
+    Database database =
+        (query, id) ->
+            completedFuture(
+                query == Query.SURVEY ? survey.apply(id) : new Item(0, large.label(id)));
+    Workload workload = new Workload(serving(database), 1);
+    workload.create(large).join();
+    workload.checkEveryRow(0);
+  }
+
   private static Target answering(IntFunction<Item> row) {
+    return serving((_, id) -> completedFuture(row.apply(id)));
+  }
+
+  private static Target serving(Database database) {
     return new Target() {
       @Override
       public CompletableFuture<Database> create(Tenant tenant) {
-        return completedFuture((_, id) -> completedFuture(row.apply(id)));
+        return completedFuture(database);
       }
 
       @Override

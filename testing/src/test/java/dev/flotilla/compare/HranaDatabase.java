@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.flotilla.compare.Target.Item;
+import dev.flotilla.compare.Tenant.Query;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -33,15 +34,16 @@ final class HranaDatabase {
     return transaction(edge, /* write= */ true, statements);
   }
 
-  CompletableFuture<Item> query(JsonPort edge, Via via, boolean write, int id) {
-    String statement = statement(write, id);
+  CompletableFuture<Item> query(JsonPort edge, Via via, Query query, int id) {
+    boolean write = query == Query.WRITE;
+    String statement = statement(query, id);
     CompletableFuture<JsonNode> result =
         switch (via) {
           case HTTP ->
               post(edge, "null", execute(statement) + CLOSE).thenApply(it -> result(it, 0));
           case WEBSOCKET -> socket(edge).execute(statement).thenApply(it -> it.path("result"));
-          case BATCH -> transaction(edge, write, List.of(statement(false, id), statement));
-          case INTERACTIVE -> converse(edge, write, statement(false, id), statement);
+          case BATCH -> transaction(edge, write, List.of(statement(Query.READ, id), statement));
+          case INTERACTIVE -> converse(edge, write, statement(Query.READ, id), statement);
         };
     return result.thenApply(HranaDatabase::item);
   }
@@ -94,9 +96,9 @@ final class HranaDatabase {
         path + "/v2/pipeline", token, "{\"baton\":" + baton + ",\"requests\":[" + requests + "]}");
   }
 
-  private String statement(boolean write, int id) {
+  private String statement(Query query, int id) {
     return "{\"sql\":\""
-        + tenant.statement(write)
+        + tenant.statement(query)
         + "\",\"args\":[{\"type\":\"integer\",\"value\":\""
         + id
         + "\"}]}";

@@ -1,9 +1,11 @@
 package dev.flotilla.compare;
 
+import com.google.common.collect.Maps;
 import dev.flotilla.compare.PostgresCodec.Prepared;
 import dev.flotilla.compare.PostgresCodec.Request;
 import dev.flotilla.compare.PostgresCodec.Row;
 import dev.flotilla.compare.PostgresCodec.Script;
+import dev.flotilla.compare.Tenant.Query;
 import dev.flotilla.faults.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,6 +13,7 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
@@ -70,11 +73,11 @@ final class PostgresTarget implements Target {
 
   @Override
   public CompletableFuture<Database> create(Tenant tenant) {
-    String read = inSchema(tenant, tenant.statement(false));
-    String write = inSchema(tenant, tenant.statement(true));
+    Map<Query, String> texts =
+        Maps.toMap(List.of(Query.values()), query -> inSchema(tenant, tenant.statement(query)));
     Database database =
-        (writes, id) ->
-            send(tenant, new Prepared(tenant.name() + writes, writes ? write : read, id))
+        (query, id) ->
+            send(tenant, new Prepared(tenant.name() + query, texts.get(query), id))
                 .thenApply(row -> new Item(Long.parseLong(row.get(0)), row.get(1)));
     String setUp = inSchema(tenant, String.join(";", tenant.setUp()));
     return send(tenant, new Script("CREATE SCHEMA " + tenant.name() + ";" + setUp))

@@ -2,6 +2,7 @@ package dev.flotilla.compare;
 
 import static com.google.common.base.Preconditions.checkArgument;
 
+import dev.flotilla.compare.Tenant.Query;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,7 @@ interface Target extends AutoCloseable {
   /** The way to one tenant's database. */
   interface Database {
     /** Runs {@link Tenant#statement} on one row. */
-    CompletableFuture<Item> query(boolean write, int id);
+    CompletableFuture<Item> query(Query query, int id);
   }
 
   /** Makes a database, and runs its first transaction. */

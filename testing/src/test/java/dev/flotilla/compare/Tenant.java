@@ -17,6 +17,21 @@ record Tenant(int number, boolean ownSchema, int rows) {
   /** About 50 MB. */
   static final int LARGE_ROWS = 850_000;
 
+  /** How many rows one {@link Query#SURVEY} covers. */
+  static final int SURVEYED_ROWS = 10_000;
+
+  /** Each takes a row's id, and gives a number and a text. */
+  enum Query {
+    /** Gives the row's count and label. */
+    READ,
+
+    /** Adds one to the count, and then does the same. */
+    WRITE,
+
+    /** Of the rows from that one on, gives how many have their label, and a list of the counts. */
+    SURVEY
+  }
+
   Tenant(int number, boolean ownSchema) {
     this(number, ownSchema, ROWS);
   }
@@ -48,11 +63,17 @@ record Tenant(int number, boolean ownSchema, int rows) {
         .collect(joining(", ", "VALUES ", ""));
   }
 
-  /** A statement that takes a row's id, and gives its count and label. */
-  String statement(boolean write) {
-    return write
-        ? "UPDATE " + table() + " SET count = count + 1 WHERE id = ? RETURNING count, label"
-        : "SELECT count, label FROM " + table() + " WHERE id = ?";
+  String statement(Query query) {
+    return switch (query) {
+      case READ -> "SELECT count, label FROM " + table() + " WHERE id = ?";
+      case WRITE ->
+          "UPDATE " + table() + " SET count = count + 1 WHERE id = ? RETURNING count, label";
+      case SURVEY ->
+          ("SELECT count(*) FILTER (WHERE label = 'item ' || id || '%s'),"
+                  + " string_agg(CAST(count AS TEXT), ',' ORDER BY id)"
+                  + " FROM (SELECT * FROM %s WHERE id >= ? ORDER BY id LIMIT %s) AS part")
+              .formatted(labelEnd(), table(), SURVEYED_ROWS);
+    };
   }
 
   String label(int id) {

@@ -75,6 +75,7 @@ final class Trial {
       }
       servers.flushDisk();
       measure(plan.large, " large");
+      IntStream.range(0, plan.large).parallel().forEach(workload::checkEveryRow);
     }
   }
 

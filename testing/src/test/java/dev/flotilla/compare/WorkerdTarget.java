@@ -60,8 +60,8 @@ final class WorkerdTarget implements Target {
     JsonPort port = ports.get(tenant.number() % ports.size());
     String path = "/" + tenant.name();
     Database database =
-        (write, id) ->
-            port.post(path, "none", "[" + statement(tenant.statement(write), "" + id) + "]")
+        (query, id) ->
+            port.post(path, "none", "[" + statement(tenant.statement(query), "" + id) + "]")
                 .thenApply(rows -> rows.required(0))
                 .thenApply(row -> new Item(row.required(0).asLong(), row.required(1).asText()));
     String setUp =

@@ -1,10 +1,14 @@
 package dev.flotilla.compare;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.flotilla.compare.Target.Database;
 import dev.flotilla.compare.Target.Item;
+import dev.flotilla.compare.Tenant.Query;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicIntegerArray;
+import java.util.stream.IntStream;
 
 /**
  * Reads and increments by key. Every answer is checked: a count is at least the highest that was
@@ -46,13 +50,18 @@ final class Workload {
     return query(account, write, ThreadLocalRandom.current().nextInt(account.tenant().rows()));
   }
 
-  /**
-   * With no query under way, each of a database's first 50 rows must count exactly its increments.
-   */
+  /** With no query under way, each row must have its label, and count exactly its increments. */
   void checkEveryRow(int number) {
-    for (int id = 0; id < Tenant.ROWS; id++) {
-      accounts[number].seen().set(id, accounts[number].sent().get(id));
-      query(accounts[number], false, id).join();
+    Account account = accounts[number];
+    int rows = account.tenant().rows();
+    for (int first = 0; first < rows; first += Tenant.SURVEYED_ROWS) {
+      int end = Math.min(rows, first + Tenant.SURVEYED_ROWS);
+      String counts =
+          IntStream.range(first, end).mapToObj(id -> "" + account.sent().get(id)).collect(joining(","));
+      if (!account.database().query(Query.SURVEY, first).join().equals(new Item(end - first, counts))) {
+        throw new IllegalStateException(
+            "%s, rows %d to %d: a wrong answer".formatted(account.tenant().name(), first, end - 1));
+      }
     }
   }
 
@@ -61,7 +70,7 @@ final class Workload {
     if (write) {
       account.sent().incrementAndGet(id);
     }
-    return account.database().query(write, id).thenAccept(item -> check(account, id, least, item));
+    return account.database().query(write ? Query.WRITE : Query.READ, id).thenAccept(item -> check(account, id, least, item));
   }
 
   private static void check(Account account, int id, int least, Item item) {
