@@ -57,8 +57,14 @@ final class Workload {
     for (int first = 0; first < rows; first += Tenant.SURVEYED_ROWS) {
       int end = Math.min(rows, first + Tenant.SURVEYED_ROWS);
       String counts =
-          IntStream.range(first, end).mapToObj(id -> "" + account.sent().get(id)).collect(joining(","));
-      if (!account.database().query(Query.SURVEY, first).join().equals(new Item(end - first, counts))) {
+          IntStream.range(first, end)
+              .mapToObj(id -> "" + account.sent().get(id))
+              .collect(joining(","));
+      if (!account
+          .database()
+          .query(Query.SURVEY, first)
+          .join()
+          .equals(new Item(end - first, counts))) {
         throw new IllegalStateException(
             "%s, rows %d to %d: a wrong answer".formatted(account.tenant().name(), first, end - 1));
       }
@@ -70,7 +76,10 @@ final class Workload {
     if (write) {
       account.sent().incrementAndGet(id);
     }
-    return account.database().query(write ? Query.WRITE : Query.READ, id).thenAccept(item -> check(account, id, least, item));
+    return account
+        .database()
+        .query(write ? Query.WRITE : Query.READ, id)
+        .thenAccept(item -> check(account, id, least, item));
   }
 
   private static void check(Account account, int id, int least, Item item) {

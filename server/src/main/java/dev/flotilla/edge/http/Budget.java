@@ -86,6 +86,9 @@ public final class Budget {
   public void checkRoom(Tenant tenant, long sizeBytes, long more) {
     // Answers can pass the capacity, since they grow as they are encoded.
     long total = heldBytes() + more;
+    if (sizeBytes <= SMALL_BYTES && total <= MODEST_BYTES) {
+      return; // No tenant can hold more, so the lock on the holdings is not needed.
+    }
     long own = pool.requests.countedFor(tenant) + more;
     long free = pool.capacityBytes / 2 - pool.requests.total() - more;
     boolean fits =

@@ -2,14 +2,21 @@ package dev.flotilla.edge.socket;
 
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.limits.Tenant;
+import java.util.function.ObjLongConsumer;
 
-/** Bytes of requests that a socket holds. They follow it if a hello changes its tenant. */
+/**
+ * Bytes of one kind that a socket holds. They follow it if a hello changes its tenant. All loops
+ * share the budget, so it hears only of whole blocks. The rest is part of what a connection costs.
+ */
 final class Charge {
-  private final Budget budget;
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  private final ObjLongConsumer<Tenant> budget;
   private Tenant tenant = Budget.NOBODY;
   private long bytes;
 
-  Charge(Budget budget) {
+  /** {@code budget} takes a negative amount back. */
+  Charge(ObjLongConsumer<Tenant> budget) {
     this.budget = budget;
   }
 
@@ -19,13 +26,20 @@ final class Charge {
 
   /** Negative to release them. */
   void add(long more) {
+    long before = inBlocks();
     bytes += more;
-    budget.holdRequest(tenant, more);
+    if (inBlocks() != before) {
+      budget.accept(tenant, inBlocks() - before);
+    }
   }
 
   void moveTo(Tenant other) {
-    budget.releaseRequest(tenant, bytes);
+    budget.accept(tenant, -inBlocks());
     tenant = other;
-    budget.holdRequest(tenant, bytes);
+    budget.accept(tenant, inBlocks());
+  }
+
+  private long inBlocks() {
+    return bytes - bytes % BLOCK_BYTES;
   }
 }

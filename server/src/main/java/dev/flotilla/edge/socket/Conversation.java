@@ -54,6 +54,12 @@ final class Conversation implements SocketStream.Gate {
   /** For its messages and its stored SQL. */
   final Charge charge;
 
+  /** For the frames that the client has yet to take. */
+  final Charge unwritten;
+
+  /** For what its requests take once they are decoded. */
+  private final Charge decoded;
+
   private final ClientLoop clientLoop;
   private final Queries.Caller caller;
   private final Budget budget;
@@ -101,7 +107,9 @@ final class Conversation implements SocketStream.Gate {
     this.budget = budget;
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
-    this.charge = new Charge(budget);
+    this.charge = new Charge(budget::holdRequest);
+    this.unwritten = new Charge(budget::holdAnswer);
+    this.decoded = new Charge(budget::holdRequest);
     this.unread = new Unread(clientLoop.context().loop());
     this.inFlight = new MessagesInFlight(clientLoop.context().loop());
     this.storedSql = new SocketSql(charge, limits.requestBytes());
@@ -265,7 +273,7 @@ final class Conversation implements SocketStream.Gate {
   private ServerMessage greet(String offered) {
     try {
       access = clientLoop.authorize(offered, address);
-      charge.moveTo(tenant());
+      List.of(charge, unwritten, decoded).forEach(it -> it.moveTo(tenant()));
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
@@ -386,15 +394,14 @@ final class Conversation implements SocketStream.Gate {
       return failedFuture(tooLarge);
     }
     long bytes = footprint + storedSql.addedBytes();
-    Tenant tenant = tenant();
     try {
-      budget.checkRoom(tenant, bytes, bytes);
+      budget.checkRoom(tenant(), bytes, bytes);
       checkRoomBehindLock(stream);
     } catch (Failure overloaded) {
       return stream.refuse(overloaded);
     }
-    budget.holdRequest(tenant, bytes);
-    return stream.submit(expanded).whenComplete((_, _) -> budget.releaseRequest(tenant, bytes));
+    decoded.add(bytes);
+    return stream.submit(expanded).whenComplete((_, _) -> decoded.add(-bytes));
   }
 
   private void checkRoomBehindLock(SocketStream stream) {

@@ -31,13 +31,11 @@ final class Farewell {
   private final BooleanSupplier isQuiet;
   private final LongSupplier unwrittenBytes;
   private final Runnable close;
-  private final Runnable flush;
   private final Queue<Runnable> held = new ArrayDeque<>(0);
 
   private @Nullable StopPhase phase;
   private long lastCallNanos;
   private boolean holds;
-  private boolean releases;
 
   /**
    * The streams that outlasted the last hold. Later ones are not waited for, or it would never end.
@@ -50,14 +48,12 @@ final class Farewell {
       Conversation conversation,
       BooleanSupplier isQuiet,
       LongSupplier unwrittenBytes,
-      Runnable close,
-      Runnable flush) {
+      Runnable close) {
     this.loop = loop;
     this.conversation = conversation;
     this.isQuiet = isQuiet;
     this.unwrittenBytes = unwrittenBytes;
     this.close = close;
-    this.flush = flush;
   }
 
   void onStopping(StopPhase now) {
@@ -93,11 +89,6 @@ final class Farewell {
 
   boolean isDue() {
     return phase != null;
-  }
-
-  /** Whether frames are to be written without a flush, so that the client reads them at once. */
-  boolean gathersFrames() {
-    return releases;
   }
 
   private boolean isLastCall() {
@@ -142,14 +133,11 @@ final class Farewell {
     }
     boolean isReadWithClose = held.size() <= 1 || unwrittenBytes.getAsLong() <= ONE_READ_BYTES;
     holds = false;
-    releases = true;
     while (!held.isEmpty()) {
       held.remove().run();
     }
     if (isAtRest && (isReadWithClose || conversation.isFrozen())) {
       close.run();
     }
-    releases = false;
-    flush.run();
   }
 }

@@ -138,6 +138,9 @@ final class Inflow extends ChannelDuplexHandler {
   private void readIfWanted() {
     boolean hasRoom =
         unanswered < MAX_UNANSWERED && unansweredBytes < context.limits().requestBytes();
-    channel.config().setAutoRead(!paused && (hasRoom || conversation.awaitsLockHolder()));
+    boolean wanted = !paused && (hasRoom || conversation.awaitsLockHolder());
+    if (wanted != channel.config().isAutoRead()) {
+      channel.config().setAutoRead(wanted);
+    }
   }
 }

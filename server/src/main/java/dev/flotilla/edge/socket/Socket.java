@@ -11,7 +11,6 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.ServerMessage;
-import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -20,7 +19,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -33,7 +31,6 @@ import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
-import io.netty.handler.flush.FlushConsolidationHandler;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -65,16 +62,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** With this much for the client to take, its streams send no further pipeline. */
   private static final int BACKED_UP_BYTES = 1 << 20;
 
-  /** {@code isLast} says that the client has closed the stream that the message answers. */
-  private record Outgoing(ServerMessage message, boolean isLast) {}
-
   private final NodeContext context;
   private final Budget budget;
   private final Channel channel;
   private final Encoding encoding;
   private final Conversation conversation;
   private final Inflow inflow;
-  private final Flushes flushes;
+  private final Outflow outflow;
   private final Farewell farewell;
 
   /** Each completes once all messages so far have been handed on. Neither fails. */
@@ -84,8 +78,6 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   /** The reply to the latest message. */
   private CompletableFuture<?> lastReply = completedFuture(null);
-
-  private long unwrittenBytes;
 
   /** The messages whose replies are not yet known. */
   private int running;
@@ -111,15 +103,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.encoding = encoding;
     this.conversation = conversation;
     this.inflow = new Inflow(context, budget, channel, conversation, this::dismiss);
-    this.flushes = new Flushes(context.loop(), channel);
+    this.outflow = new Outflow(context.loop(), channel);
     this.farewell =
         new Farewell(
             context.loop(),
             conversation,
             () -> (running == 0 && !inflow.isMidMessage()) || conversation.hasFrozenToRest(),
-            () -> unwrittenBytes,
-            this::sayGoodbye,
-            flushes::now);
+            conversation.unwritten::bytes,
+            this::sayGoodbye);
     this.activeNanos = context.loop().nanoTime();
     this.openedNanos = activeNanos;
     this.watchdog = context.loop().schedule(PING_PERIOD, () -> keepAlive(PING_PERIOD));
@@ -131,14 +122,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         write(ping);
       }
     });
+    outflow.install();
     channel
         .pipeline()
         .addFirst(inflow)
-        // Above TLS, so that a turn's frames share a record too.
-        .addLast(
-            new FlushConsolidationHandler(
-                FlushConsolidationHandler.DEFAULT_EXPLICIT_FLUSH_AFTER_FLUSHES,
-                /* consolidateWhenNoReadInProgress= */ true))
         .addLast(new Fragments(context.limits().requestBytes()), this);
   }
 
@@ -180,7 +167,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private void onAllReceived() {
     conversation.dispatch();
     if (lastReply.isDone()) {
-      flushes.stopWaiting();
+      outflow.stopWaiting();
     }
   }
 
@@ -215,14 +202,14 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (keepsMuch()) {
       return nowNanos - openedNanos;
     }
-    return inflow.awaitsAnswers() && unwrittenBytes == 0 && !inflow.isMidMessage()
+    return inflow.awaitsAnswers() && unwrittenBytes() == 0 && !inflow.isMidMessage()
         ? 0
         : nowNanos - activeNanos;
   }
 
   @Override
   public boolean holdsMemory() {
-    return inflow.isMidMessage() || unwrittenBytes > 0 || keepsMuch();
+    return inflow.isMidMessage() || unwrittenBytes() > 0 || keepsMuch();
   }
 
   private boolean keepsMuch() {
@@ -237,7 +224,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   @Override
   public boolean isBusy() {
-    return !closing || unwrittenBytes > 0;
+    return !closing || unwrittenBytes() > 0;
   }
 
   @Override
@@ -259,7 +246,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     }
     Failure reason =
         Code.UNAVAILABLE.because("this edge is stopping; no request that is unanswered was run");
-    var _ = send(new ServerMessage.HelloError(Conversation.error(reason)), /* mayPass= */ false);
+    send(new ServerMessage.HelloError(Conversation.error(reason)), /* mayPass= */ false, () -> {});
     close(WebSocketCloseStatus.SERVICE_RESTART, reason.getMessage());
   }
 
@@ -274,78 +261,94 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     int size = bytes.size();
     inflow.countUnanswered(1, size);
     running++;
-    if (unwrittenBytes == 0) {
+    if (unwrittenBytes() == 0) {
       activeNanos = context.loop().nanoTime();
     }
-    CompletableFuture<CompletableFuture<Outgoing>> received =
-        inbound
-            .thenCompose(_ -> budget.decode(size, () -> encoding.readMessage(bytes)))
-            .thenApply(this::receive);
-    inbound = received.thenRun(() -> {}).exceptionally(this::onFailure);
-    received
-        .thenCompose(reply -> reply)
-        .whenComplete((_, _) -> running--)
-        .thenCompose(this::reply)
-        .exceptionally(this::onFailure)
-        .thenRun(() -> inflow.countUnanswered(-1, -size));
+    Runnable onAnswered = () -> inflow.countUnanswered(-1, -size);
+    Supplier<ClientMessage> decode = () -> encoding.readMessage(bytes);
+    if (inbound.isDone() && size <= Budget.SMALL_BYTES) {
+      receive(decode, onAnswered);
+    } else {
+      CompletableFuture<ClientMessage> decoded =
+          inbound.thenCompose(_ -> budget.decode(size, decode));
+      inbound = decoded.handle((_, _) -> true).thenRun(() -> receive(decoded::join, onAnswered));
+    }
   }
 
-  private CompletableFuture<Outgoing> receive(ClientMessage message) {
-    if (closing) {
-      throw Code.UNAVAILABLE.because("the socket is closing");
+  private void receive(Supplier<ClientMessage> decoded, Runnable onAnswered) {
+    try {
+      ClientMessage message = decoded.get();
+      if (closing) {
+        throw Code.UNAVAILABLE.because("the socket is closing");
+      }
+      CompletableFuture<ServerMessage> reply = conversation.receive(message);
+      lastReply = reply;
+      reply.thenAccept(it -> reply(it, conversation.isOnClosedStream(message), onAnswered));
+    } catch (RuntimeException e) {
+      running--;
+      giveUp(e, onAnswered);
     }
-    CompletableFuture<ServerMessage> reply = conversation.receive(message);
-    lastReply = reply;
-    return reply.thenApply(it -> new Outgoing(it, conversation.isOnClosedStream(message)));
   }
 
-  private CompletableFuture<Void> reply(Outgoing reply) {
-    ServerMessage message = reply.message();
-    if (!closing && unwrittenBytes > Budget.SMALL_BYTES) {
-      budget.checkRoomForAnswer(conversation.tenant(), message.sizeBytes(), unwrittenBytes);
+  /** {@code isLast} says that the client has closed the stream that the message answers. */
+  private void reply(ServerMessage message, boolean isLast, Runnable onTaken) {
+    running--;
+    try {
+      if (!closing && unwrittenBytes() > Budget.SMALL_BYTES) {
+        budget.checkRoomForAnswer(conversation.tenant(), message.sizeBytes(), unwrittenBytes());
+      }
+      if (isLast && message instanceof ServerMessage.Ran) {
+        farewell.beforeLastResult();
+      }
+      send(message, /* mayPass= */ !isLast, onTaken);
+    } catch (RuntimeException e) {
+      giveUp(e, onTaken);
     }
-    if (reply.isLast() && message instanceof ServerMessage.Ran) {
-      farewell.beforeLastResult();
-    }
-    CompletableFuture<Void> taken = send(message, /* mayPass= */ !reply.isLast());
     if (message instanceof ServerMessage.HelloError rejection) {
       close(WebSocketCloseStatus.POLICY_VIOLATION, rejection.error().getMessage());
     }
-    return taken;
   }
 
   /**
-   * Completes once the client has taken the message, or never will.
-   *
    * @param mayPass it goes ahead of what a {@link Farewell} holds back
+   * @param onTaken runs once the client has taken the message, or never will
    */
-  private CompletableFuture<Void> send(ServerMessage message, boolean mayPass) {
+  private void send(ServerMessage message, boolean mayPass, Runnable onTaken) {
     if (closing) {
-      return completedFuture(null);
+      onTaken.run();
+      return;
     }
-    CompletableFuture<Void> taken = new CompletableFuture<>();
-    CompletableFuture<Supplier<ChannelFuture>> encoded =
+    boolean mayWait = Outflow.mayWait(message);
+    if (outbound.isDone() && message.sizeBytes() <= Budget.SMALL_BYTES) {
+      deliver(hold(frame(encoding.writeMessage(message)), mayWait, onTaken), mayPass);
+      return;
+    }
+    CompletableFuture<Runnable> encoded =
         budget
             .encode(
                 conversation.tenant(), message.sizeBytes(), () -> encoding.writeMessage(message))
-            .thenApply(bytes -> hold(frame(bytes), Flushes.mayWait(message)));
+            .thenApply(bytes -> hold(frame(bytes), mayWait, onTaken));
     outbound =
         outbound
             .thenCompose(_ -> encoded)
-            .thenAccept(write -> {
-              Runnable deliver = () -> write.get().addListener(_ -> taken.complete(null));
-              if (mayPass) {
-                deliver.run();
-              } else {
-                farewell.writeInTurn(deliver);
-              }
-              pingIfDue();
-            })
-            .exceptionally(thrown -> {
-              taken.completeExceptionally(thrown);
-              return null;
-            });
-    return taken;
+            .thenAccept(write -> deliver(write, mayPass))
+            .exceptionally(thrown -> giveUp(thrown, onTaken));
+  }
+
+  private void deliver(Runnable write, boolean mayPass) {
+    if (mayPass) {
+      write.run();
+    } else {
+      farewell.writeInTurn(write);
+    }
+    pingIfDue();
+  }
+
+  /** The message will have no reply. */
+  private @Nullable Void giveUp(Throwable thrown, Runnable onAnswered) {
+    onFailure(thrown);
+    onAnswered.run();
+    return null;
   }
 
   /** Not in a stop, where a pong that met the closed socket would reset the last answers away. */
@@ -365,42 +368,41 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private WebSocketFrame frame(Buffer bytes) {
-    ByteBuf content = Unpooled.wrappedBuffer(bytes.array(), 0, bytes.size());
+    ByteBuf content = Unpooled.wrappedBuffer(bytes.array()).writerIndex(bytes.size());
     return encoding.isText() ? new TextWebSocketFrame(content) : new BinaryWebSocketFrame(content);
   }
 
   private void write(WebSocketFrame frame) {
-    Supplier<ChannelFuture> write = hold(frame, /* mayWait= */ false);
-    farewell.writeInTurn(() -> {
-      var _ = write.get();
-    });
+    farewell.writeInTurn(hold(frame, /* mayWait= */ false, () -> {}));
   }
 
-  /** Charges a frame until the client has taken it. The result, which must be called, writes it. */
-  private Supplier<ChannelFuture> hold(WebSocketFrame frame, boolean mayWait) {
+  /** Charges a frame until the client has taken it. The result, which must be run, writes it. */
+  private Runnable hold(WebSocketFrame frame, boolean mayWait, Runnable onTaken) {
     int size = frame.content().readableBytes();
-    if (isData(frame) && unwrittenBytes == 0) {
+    if (isData(frame) && unwrittenBytes() == 0) {
       activeNanos = context.loop().nanoTime();
     }
-    unwrittenBytes += size;
-    Tenant tenant = conversation.tenant();
-    budget.holdAnswer(tenant, size);
-    conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
+    countUnwritten(size);
     return () -> {
       conversation.unread.onWritten(size);
-      ChannelFuture written = channel.write(frame);
-      if (mayWait) {
-        flushes.later();
-      } else if (!farewell.gathersFrames()) {
-        flushes.now();
-      }
-      return written.addListener(_ -> {
-        unwrittenBytes -= size;
-        budget.releaseAnswer(tenant, size);
-        progressed = true;
-        conversation.setBackedUp(!closing && unwrittenBytes > BACKED_UP_BYTES);
-      });
+      outflow.add(
+          frame,
+          mayWait,
+          () -> {
+            progressed = true;
+            countUnwritten(-size);
+            onTaken.run();
+          });
     };
+  }
+
+  private long unwrittenBytes() {
+    return conversation.unwritten.bytes();
+  }
+
+  private void countUnwritten(int more) {
+    conversation.unwritten.add(more);
+    conversation.setBackedUp(!closing && unwrittenBytes() > BACKED_UP_BYTES);
   }
 
   private @Nullable Void onFailure(Throwable thrown) {
@@ -438,7 +440,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       }
       progressed = false;
     }
-    if (conversation.isGreeted() && (isCheckDue || (unwrittenBytes == 0 && mayPing()))) {
+    if (conversation.isGreeted() && (isCheckDue || (unwrittenBytes() == 0 && mayPing()))) {
       write(new PingWebSocketFrame());
     }
     Duration next = isCheckDue ? PING_PERIOD : sinceCheck.plus(PING_PERIOD);

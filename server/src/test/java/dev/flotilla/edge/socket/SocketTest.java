@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -129,7 +130,7 @@ class SocketTest {
   @Test
   void theReplyToAnOpenLeavesWithThatOfTheStatementBehindIt() {
     greet();
-    rig.peers.queryTime = Flushes.PATIENCE.dividedBy(2);
+    rig.peers.queryTime = Outflow.PATIENCE.dividedBy(2);
     send(OPEN, execute("a"));
 
     assertThat(timeToNextReply()).isGreaterThanOrEqualTo(rig.peers.queryTime);
@@ -142,7 +143,7 @@ class SocketTest {
     rig.peers.queryTime = Duration.ofSeconds(1);
     send(OPEN, execute("a"));
 
-    assertThat(timeToNextReply()).isLessThan(Flushes.PATIENCE.multipliedBy(2));
+    assertThat(timeToNextReply()).isLessThan(Outflow.PATIENCE.multipliedBy(2));
   }
 
   @Test
@@ -153,7 +154,7 @@ class SocketTest {
     receive();
     send(on(2, OPEN));
 
-    assertThat(timeToNextReply()).isLessThan(Flushes.PATIENCE.dividedBy(2));
+    assertThat(timeToNextReply()).isLessThan(Outflow.PATIENCE.dividedBy(2));
   }
 
   private Duration timeToNextReply() {
@@ -213,6 +214,35 @@ class SocketTest {
         .extracting(reply -> reply.get("request_id").asInt())
         .containsExactly(1, 2, 3);
     assertThat(statements()).containsExactly(large, "small");
+  }
+
+  @Test
+  void repliesOfEverySizeArriveWholeAndInOrder() {
+    greet();
+    send(OPEN);
+    receive();
+    List<String> texts =
+        IntStream.of(1, 15_000, 2, 16_000, 17_000, 3, 65_000, 4, 70_000, 5)
+            .mapToObj("x"::repeat)
+            .toList();
+    send(texts.stream().map(SocketTest::execute).toArray(String[]::new));
+
+    assertThat(receive(texts.size()))
+        .extracting(reply -> reply.at("/response/result/rows/0/0/value").asText())
+        .isEqualTo(texts);
+  }
+
+  @Test
+  void aSmallStatementAsksNothingOfTheBudgetButManyAreCharged() {
+    greet();
+    rig.peers.queryTime = Duration.ofSeconds(1);
+    send(OPEN, execute("a"), CLOSE_STREAM);
+    assertThat(rig.api.budget().heldBytes()).isZero();
+
+    send(on(2, OPEN));
+    send(Collections.nCopies(100, on(2, execute("b"))).toArray(String[]::new));
+    assertThat(rig.api.budget().heldBytes()).isGreaterThan(100 << 10);
+    receive(104);
   }
 
   @Test
