@@ -25,3 +25,4 @@ In 91012 no member answered in the first second, so the leader now asks again fo
 | Use the reading that usage goes by, which follows a jump ahead only slowly | It shows no jump if all clocks go back and return. |
 
 **Left.** If all members slept, or the first to answer has restarted since, the span is in doubt as before.
+The second case is needless, since the comparison ends before the member that stayed up has answered. `CommitClockTest.norDoesItIfAMemberThatHasRestartedAnswersFirst` is expected to fail, and passes with the restart left out.

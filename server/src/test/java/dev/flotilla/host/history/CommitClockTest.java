@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.pages.CommitTime;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.sim.World;
@@ -56,6 +57,18 @@ class CommitClockTest {
     world.machine("c").powerLoss();
     world.machine("b").pause();
     world.after(ofMillis(1_200), world.machine("b")::resume);
+
+    assertThat(settled()).isEqualTo(CommitTime.at(wallMillis()));
+  }
+
+  /** The comparison ends with the first answer that agrees, and that clock counted too little. */
+  @Test
+  @ExpectedToFail("earliestMillis")
+  void norDoesItIfAMemberThatHasRestartedAnswersFirst() {
+    sleep();
+    world.machine("b").restart();
+    world.machine("c").pause();
+    world.after(ofMillis(100), world.machine("c")::resume);
 
     assertThat(settled()).isEqualTo(CommitTime.at(wallMillis()));
   }

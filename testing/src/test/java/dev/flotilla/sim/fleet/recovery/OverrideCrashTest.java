@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.flotilla.fleet.Role;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -12,6 +13,7 @@ import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.SimNetwork.Message;
 import dev.flotilla.sim.fleet.OneShard;
 import dev.flotilla.transport.Method;
+import dev.flotilla.wire.raft.Envelope;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -169,6 +171,27 @@ class OverrideCrashTest {
     assertThat(shard.count()).isEqualTo(writes - 1);
   }
 
+  /**
+   * An order that provably loses nothing is carried out as a healing, which keeps no consent. The
+   * proof then fails, since the heir may have served with the absent member from another disk.
+   */
+  @Test
+  @ExpectedToFail("no leader")
+  void oneThatLosesNothingEndsThoughItsHeirRestartsWhileAMemberIsAway() {
+    overrideWithoutCAndRestartTheHeir();
+
+    assertThat(shard.count()).isEqualTo(1);
+  }
+
+  @Test
+  void aRepeatEndsThatOneWithEveryWrite() {
+    overrideWithoutCAndRestartTheHeir();
+
+    shard.world.await(shard.override());
+
+    assertThat(shard.count()).isEqualTo(1);
+  }
+
   @Test
   void onceNoCopyIsLeftTheStatusPointsToTheBackup() {
     leaveTheLastWritesOnlyOnA();
@@ -180,6 +203,20 @@ class OverrideCrashTest {
     assertThat(shard.fleet.reports().get(shard.sequencer().name()).getStuckList())
         .anyMatch(line -> line.contains("restore the shard if it has a backup"))
         .noneMatch(line -> line.contains("repeat the override"));
+  }
+
+  private void overrideWithoutCAndRestartTheHeir() {
+    shard.write(1);
+    shard.c.powerLoss();
+    shard.world.network().dropIf(it -> it.body() instanceof Envelope);
+    shard.runSeconds(3);
+    // The survey is three calls and two answers.
+    messagesLeft = STEP;
+    fault = shard.a::restart;
+    shard.override();
+    shard.world.runUntil(() -> messagesLeft <= 0);
+    shard.world.network().dropIf(_ -> false);
+    shard.runSeconds(60);
   }
 
   private void overrideAndLoseCentreAt(int message) {
