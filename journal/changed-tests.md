@@ -523,3 +523,9 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `ArchitectureTest`, `StartRehearsalIT`, `BulkThreadsTest`, the simulator's `Client` | Stricter, or as strict with a new error code. |
 | `PlantedBug`, the tests of witnesses, the chart's test | Only names and helpers changed. |
 | `QuerySchedulerTest`, `CatalogFaultsTest` | Stricter. They gained cases, and lost none. |
+
+## A database that has moved to its users
+
+| Meter | Change |
+|---|---|
+| `bench site` | It took the round trip to a database's first site off every wait, even after the placer had moved it. So a tenth of the reads at the target counted as 0 ms. Once an answer comes in half of that trip, nothing more is taken off. It is stricter. |

@@ -12,7 +12,7 @@ public final class Database {
   public final Model model;
 
   /** The site that it lives at, if that is not where its users are. */
-  public final String awayAt;
+  public volatile String awayAt;
 
   /** When a request to it was last due. */
   public volatile long usedNanos = System.nanoTime();
@@ -35,6 +35,17 @@ public final class Database {
     this.id = id;
     this.token = token;
     this.awayAt = awayAt;
+  }
+
+  /**
+   * How much of a right answer's wait went on the round trip to {@link #awayAt}. One that came in
+   * half of that time shows that the database has moved to its users.
+   */
+  public long detourIn(long waitNanos, long roundTripNanos) {
+    if (waitNanos < roundTripNanos / 2) {
+      awayAt = "";
+    }
+    return awayAt.isEmpty() ? 0 : roundTripNanos;
   }
 
   public DatabaseClient at(EdgeClient edge) {

@@ -131,13 +131,18 @@ public final class Load {
       Sample.Kind kind = write ? Sample.Kind.WRITE : read;
       Query query = write ? Query.anyWrite(database, random) : Query.anyRead(database, random);
       int edge = doors.entry(index, random);
-      long detourNanos = doors.detourNanos(database);
+      long roundTripNanos = doors.detourNanos(database);
       return query
           .send(workers.edge(thread, edge))
-          .thenAccept(verdict ->
-              samples.accept(
-                  new Sample(
-                      kind, database.name, dueNanos, System.nanoTime(), detourNanos, verdict)));
+          .thenAccept(verdict -> {
+            long doneNanos = System.nanoTime();
+            long detourNanos =
+                verdict instanceof Verdict.Right
+                    ? database.detourIn(doneNanos - dueNanos, roundTripNanos)
+                    : 0;
+            samples.accept(
+                new Sample(kind, database.name, dueNanos, doneNanos, detourNanos, verdict));
+          });
     }
   }
 

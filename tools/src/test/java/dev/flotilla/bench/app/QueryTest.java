@@ -25,6 +25,15 @@ class QueryTest {
   }
 
   @Test
+  void noDetourIsAllowedOnceAnAnswerHasShownThatTheDatabaseMoved() {
+    Database away = new Database(database.account, Apps.BLOG, "far", "id", "", "ams");
+
+    assertThat(away.detourIn(104, 100)).isEqualTo(100);
+    assertThat(away.detourIn(4, 100)).isZero();
+    assertThat(away.detourIn(104, 100)).isZero();
+  }
+
+  @Test
   void aReadMustSeeAWriteThatWasAcknowledgedBeforeIt() {
     assertRight(write(), position(2));
 
