@@ -213,8 +213,9 @@ class ArchitectureTest {
    * A leader's features see it as a {@code ShardLeader}, and an object sees a {@code ShardPort}.
    */
   @Test
-  void classesOfHostAndObjectFormNoCycle() {
-    Pattern topLevel = Pattern.compile("dev\\.flotilla\\.(object|host(?!\\.state))\\.[^$]+");
+  void classesOfHostObjectAndConnectionFormNoCycle() {
+    Pattern topLevel =
+        Pattern.compile("dev\\.flotilla\\.(object|host(?!\\.state)|sql\\.connection)\\.[^$]+");
     SliceAssignment byFile =
         new SliceAssignment() {
           @Override
@@ -225,7 +226,7 @@ class ArchitectureTest {
 
           @Override
           public String getDescription() {
-            return "the files of host and object";
+            return "the files of host, object and sql.connection";
           }
         };
     slices().assignedFrom(byFile).should().beFreeOfCycles().check(PROGRAM);

@@ -19,7 +19,7 @@ public interface CompoundStatement {
     }
     terms.beforeLongWork();
     OwnStatements sql = new OwnStatements(runner, terms);
-    boolean outermost = !runner.inTransaction();
+    boolean outermost = !runner.transaction().isOpen();
     sql.run("SAVEPOINT " + SAVEPOINT);
     try {
       boolean locked = runParts(runner, sql);
@@ -27,7 +27,7 @@ public interface CompoundStatement {
       return locked;
     } catch (SqlFailure failure) {
       if (outermost) {
-        runner.rollBack();
+        runner.transaction().rollBack();
       } else {
         undo(runner, sql, failure);
       }
@@ -40,7 +40,7 @@ public interface CompoundStatement {
       sql.run("ROLLBACK TO " + SAVEPOINT);
       sql.run("RELEASE " + SAVEPOINT);
     } catch (SqlFailure _) {
-      runner.lose(cause);
+      runner.transaction().lose(cause);
     }
   }
 }

@@ -58,7 +58,7 @@ public final class IndexBacklog {
       // If the client has left, the next may be as impatient.
       terms.checkBeforeStatement();
     } catch (SqlFailure _) {
-      runner.rollBack();
+      runner.transaction().rollBack();
       runner.schema().pauseBacklogUntil(terms.nowNanos() + terms.requestNanos());
     } finally {
       terms.setUpkeep(false);
@@ -95,7 +95,7 @@ public final class IndexBacklog {
       commit(lists().without(Set.of(next)));
       return true;
     } catch (SqlFailure failure) {
-      runner.rollBack();
+      runner.transaction().rollBack();
       boolean hadItsChance = terms.nowNanos() - startNanos >= terms.requestNanos() / 3;
       if (index != null && (hadItsChance || !failure.mayPass())) {
         LOG.warn(

@@ -23,14 +23,14 @@ import java.util.Set;
 record IndexListUpdate(Optional<String> rebuilt, Runnable start) implements CompoundStatement {
   @Override
   public boolean runParts(Runner runner, OwnStatements sql) {
-    Map<String, Integer> before = rootPages(runner.definitions());
+    Map<String, Integer> before = rootPages(runner.upkeep().definitions());
     start.run();
     Set<String> built = runner.started().traits().builtIndexes();
     if (!runner.advance()) {
       runner.dropUnstarted();
       return false;
     }
-    List<Definition> definitions = runner.definitions();
+    List<Definition> definitions = runner.upkeep().definitions();
     HashBiMap<String, Integer> after = rootPages(definitions);
     IndexLists lists = IndexLists.in(Lists.transform(definitions, Definition::sql));
     IndexLists updated =

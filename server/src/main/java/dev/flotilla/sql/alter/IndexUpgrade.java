@@ -58,19 +58,19 @@ public final class IndexUpgrade {
       // It is not tried within a transaction, or under the stream's own settings.
       return true;
     }
-    runner.setUpgrading(true);
+    runner.upkeep().setUpgrading(true);
     try {
       boolean isDone = runIfDue();
-      if (isDone && !terms.isUpgradeDeferred() && runner.isUpgradeDue()) {
+      if (isDone && !terms.isUpgradeDeferred() && runner.upkeep().isUpgradeDue()) {
         isDone = runIfDue();
       }
       // With the lock busy, the first edition serves on, so that no read waits for a writer.
       return isDone || runner.schema().upgradeNeed() == UpgradeNeed.REGULAR_EXPRESSIONS;
     } catch (SqlFailure failure) {
-      runner.rollBack();
+      runner.transaction().rollBack();
       throw failure.during("rebuilding the indexes on expressions for a newer SQLite; try again");
     } finally {
-      runner.setUpgrading(false);
+      runner.upkeep().setUpgrading(false);
       if (isPacked) {
         runner.unpack(counters.build());
       }
@@ -79,7 +79,7 @@ public final class IndexUpgrade {
 
   private boolean runIfDue() {
     if (terms.isUpgradeDeferred()) {
-      runner.reloadSchema();
+      runner.upkeep().reloadSchema();
     }
     need = runner.schema().upgradeNeed();
     List<String> indexes = indexesInDoubt();
@@ -87,7 +87,7 @@ public final class IndexUpgrade {
       runner.schema().onNoIndexToUpgrade(need);
     }
     // Another stream may have done it meanwhile.
-    if (!runner.isUpgradeDue() || runner.schema().upgradeNeed() != need) {
+    if (!runner.upkeep().isUpgradeDue() || runner.schema().upgradeNeed() != need) {
       terms.endDeferral();
       return true;
     }
@@ -97,7 +97,7 @@ public final class IndexUpgrade {
             ? leaveForLater(indexes)
             : upgradeOrLeaveForLater(indexes);
     // The request's own statements must see any new lists.
-    runner.reloadSchema();
+    runner.upkeep().reloadSchema();
     return isDone;
   }
 
@@ -129,7 +129,7 @@ public final class IndexUpgrade {
       if (!isRespelling.get() || isWorthAnotherRequest(failure, startNanos)) {
         throw failure;
       }
-      runner.rollBack();
+      runner.transaction().rollBack();
       LOG.warn(
           "A database of account {} has full-text indexes that will be spelled anew one by one: {}",
           terms.account(),
@@ -162,7 +162,7 @@ public final class IndexUpgrade {
       if (isWorthAnotherRequest(failure, startNanos)) {
         throw failure;
       }
-      runner.rollBack();
+      runner.transaction().rollBack();
       LOG.warn(
           "The indexes of a database of account {} will be rebuilt one by one: {}",
           terms.account(),
@@ -180,7 +180,7 @@ public final class IndexUpgrade {
     try {
       return terms.inHalfTheTimeLeft(() -> commit(this::noteDown));
     } catch (SqlFailure _) {
-      runner.rollBack();
+      runner.transaction().rollBack();
       terms.checkBeforeStatement();
       terms.deferUpgrade(indexes);
       return true;

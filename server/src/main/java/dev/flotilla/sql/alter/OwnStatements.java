@@ -9,8 +9,8 @@ import dev.flotilla.sql.connection.AnswerWriter;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.StatementRequest;
-import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.resource.StoredSql;
 import dev.flotilla.sql.sandbox.WrittenTables;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.UpkeepSql;
@@ -60,27 +60,27 @@ public final class OwnStatements implements SchemaEditor {
 
   @Override
   public void runUnchecked(String sql) {
-    runner.runUnchecked(sql);
+    runner.upkeep().runUnchecked(sql);
   }
 
   @Override
   public void onRewritten(String table) {
-    runner.noteChanged(table);
+    runner.transaction().noteChanged(table);
   }
 
   @Override
   public List<Definition> definitions() {
-    return runner.definitions();
+    return runner.upkeep().definitions();
   }
 
   @Override
   public UpkeepSql upkeep() {
     return new UpkeepSql(
         this::column,
-        runner::runUnchecked,
-        runner::updateUnchecked,
-        runner::withShortReals,
-        runner::withFirstEdition,
+        runner.upkeep()::runUnchecked,
+        runner.upkeep()::updateUnchecked,
+        runner.upkeep()::withShortReals,
+        runner.upkeep()::withFirstEdition,
         error -> error instanceof SqlFailure failure && failure.isAboutData(),
         error -> error instanceof SqlFailure failure && failure.isCorruption());
   }

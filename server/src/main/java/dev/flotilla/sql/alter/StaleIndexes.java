@@ -45,17 +45,17 @@ public final class StaleIndexes {
    */
   public static @Nullable CompoundStatement admitStarted(
       Runner runner, PipelineTerms terms, Runnable start) {
-    if ((!runner.mayHaveIndexLists() && !terms.isUpgradeDeferred())
+    if ((!runner.upkeep().mayHaveIndexLists() && !terms.isUpgradeDeferred())
         || isHarmless(runner.started())) {
       return null;
     }
     terms.beforeLongWork();
-    if (!terms.isUpgradeDeferred() && runner.isSeenToLackIndexLists()) {
+    if (!terms.isUpgradeDeferred() && runner.upkeep().isSeenToLackIndexLists()) {
       return null;
     }
     List<Definition> definitions;
     try {
-      definitions = runner.definitions();
+      definitions = runner.upkeep().definitions();
     } catch (SqlFailure failure) {
       runner.dropUnstarted();
       throw failure;

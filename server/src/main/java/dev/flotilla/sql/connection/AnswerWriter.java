@@ -7,6 +7,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.common.base.Utf8;
 import com.google.protobuf.CodedOutputStream;
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.resource.Allowance;
@@ -20,6 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes rows from SQLite's columns, and keeps one pipeline's answer within its limit. */
 public final class AnswerWriter {
+  /** What an answer asks of its pipeline. */
+  interface Terms {
+    Tenant tenant();
+
+    boolean isUpkeep();
+
+    boolean refusesInfinity();
+
+    void beforeLongWork();
+
+    void awaitRation(long answerBytes);
+  }
+
   /** About what a value takes in JSON besides its content. */
   static final int VALUE_OVERHEAD_BYTES = 24;
 
@@ -31,7 +45,7 @@ public final class AnswerWriter {
 
   private final long limitBytes;
   private final Allowance.Pool pool;
-  private final PipelineTerms terms;
+  private final Terms terms;
   private Buffer out = new Buffer();
   private long chargedBytes;
   private int freeErrorBytes;
@@ -47,7 +61,7 @@ public final class AnswerWriter {
 
   private boolean released;
 
-  AnswerWriter(long limitBytes, Allowance.Pool pool, PipelineTerms terms) {
+  AnswerWriter(long limitBytes, Allowance.Pool pool, Terms terms) {
     this.limitBytes = limitBytes;
     this.pool = pool;
     this.terms = terms;

@@ -254,7 +254,7 @@ final class Compiler {
     // A connection that is spent may have indexes of its own, or a LIKE that heeds case.
     boolean isUnknown = sandbox.guard().isSpent() || freshness.isAheadOfSchema();
     return traits.mayIndexPattern(isUnknown ? Schema.UNKNOWN : freshness.schema())
-        ? new PatternRanges(connection, cache, statement)
+        ? new PatternRanges(connection, statement, range -> cache.blobSearch(connection, range))
         : null;
   }
 }

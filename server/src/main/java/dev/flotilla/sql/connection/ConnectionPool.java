@@ -45,7 +45,7 @@ public final class ConnectionPool {
     private final Family family;
 
     /** The most recently used is last. */
-    private final ArrayDeque<Runner> idle = new ArrayDeque<>(1);
+    private final ArrayDeque<Entry> idle = new ArrayDeque<>(1);
 
     /** The pool's lock guards it. */
     private long lastMiss = NEVER;
@@ -63,16 +63,16 @@ public final class ConnectionPool {
       return family.spares;
     }
 
-    private synchronized @Nullable Runner poll() {
+    private synchronized @Nullable Entry poll() {
       return idle.pollLast();
     }
 
-    private synchronized boolean offer(Runner runner) {
-      return idle.size() < MAX_IDLE_IN_BUCKET && idle.add(runner);
+    private synchronized boolean offer(Entry entry) {
+      return idle.size() < MAX_IDLE_IN_BUCKET && idle.add(entry);
     }
 
-    private synchronized boolean remove(Runner runner) {
-      return idle.remove(runner);
+    private synchronized boolean remove(Entry entry) {
+      return idle.remove(entry);
     }
   }
 
@@ -82,9 +82,10 @@ public final class ConnectionPool {
     final Bucket spares = new Bucket(this, Schema.UNKNOWN);
   }
 
-  /** The pool's notes on one connection. Others read them with no lock, and only as hints. */
-  static final class Entry {
-    private final Runner runner;
+  /**
+   * A connection, with the pool's notes on it. Others read those with no lock, and only as hints.
+   */
+  public abstract static class Entry {
     private final Family family;
 
     /** Null while a stream has the connection. */
@@ -96,10 +97,13 @@ public final class ConnectionPool {
     /** For the stream that has the connection. */
     boolean hasVisitor;
 
-    Entry(Runner runner, Bucket first) {
-      this.runner = runner;
+    Entry(Bucket first) {
       this.family = first.family;
     }
+
+    public abstract long memoryBytes();
+
+    abstract void close();
   }
 
   /** SQLite keeps a file's format, such as its encoding, even when it drops the schema. */
@@ -144,29 +148,29 @@ public final class ConnectionPool {
         : buckets.computeIfAbsent(new BucketKey(account, hash), _ -> new Bucket(family, schema));
   }
 
-  @Nullable Runner take(Bucket bucket) {
-    Runner runner = bucket.poll();
-    if (runner != null) {
-      runner.poolEntry().bucket = null;
+  @Nullable Entry take(Bucket bucket) {
+    Entry entry = bucket.poll();
+    if (entry != null) {
+      entry.bucket = null;
     }
-    return runner;
+    return entry;
   }
 
   /** For a bucket that has none: another connection of its family, or else a new one. */
-  Runner takeOther(Bucket bucket, Supplier<Runner> open) {
+  Entry takeOther(Bucket bucket, Supplier<Entry> open) {
     boolean isVisitor = onMiss(bucket);
-    Runner runner = take(bucket.spares());
-    if (runner == null) {
-      runner = takeStale(bucket.family);
+    Entry entry = take(bucket.spares());
+    if (entry == null) {
+      entry = takeStale(bucket.family);
     }
-    if (runner == null) {
-      runner = takeNew(open);
+    if (entry == null) {
+      entry = takeNew(open);
     }
-    runner.poolEntry().hasVisitor = isVisitor;
-    return runner;
+    entry.hasVisitor = isVisitor;
+    return entry;
   }
 
-  Runner takeNew(Supplier<Runner> open) {
+  Entry takeNew(Supplier<Entry> open) {
     opens.incrementAndGet();
     return open.get();
   }
@@ -185,7 +189,7 @@ public final class ConnectionPool {
   }
 
   /** Null if a new connection had better replace one of another account, which is far staler. */
-  private synchronized @Nullable Runner takeStale(Family family) {
+  private synchronized @Nullable Entry takeStale(Family family) {
     return isFull() ? takeOldest(family.members, misses.get() - idleMissesOfAny() / 2 + 1) : null;
   }
 
@@ -203,16 +207,15 @@ public final class ConnectionPool {
     return any.bucket == null ? 0 : misses.get() - any.usedAtMiss;
   }
 
-  void give(Runner runner, Bucket bucket) {
-    Entry entry = runner.poolEntry();
+  void give(Entry entry, Bucket bucket) {
     entry.bucket = bucket;
     entry.usedAtMiss = misses.get();
-    long size = runner.memoryBytes();
+    long size = entry.memoryBytes();
     if (entry.countedBytes == 0 || Math.abs(size - entry.countedBytes) >= RECOUNT_BYTES) {
       count(entry, size);
     }
-    if (!bucket.family.equals(entry.family) || !bucket.offer(runner)) {
-      close(runner);
+    if (!bucket.family.equals(entry.family) || !bucket.offer(entry)) {
+      close(entry);
     }
     shrinkTo(limitBytes);
   }
@@ -222,22 +225,22 @@ public final class ConnectionPool {
    * spare. It would otherwise push a live one out, and the next new schema would have to open one.
    */
   void onUserDeleted(Bucket bucket) {
-    Runner runner = bucket.users == 1 ? take(bucket) : null;
-    if (runner != null) {
-      give(runner, bucket.spares());
+    Entry entry = bucket.users == 1 ? take(bucket) : null;
+    if (entry != null) {
+      give(entry, bucket.spares());
     }
   }
 
   private void shrinkTo(long maxBytes) {
-    for (Runner victim; bytes > maxBytes && (victim = evict()) != null; ) {
+    for (Entry victim; bytes > maxBytes && (victim = evict()) != null; ) {
       close(victim);
     }
   }
 
   /** For a connection that is in no bucket. */
-  void close(Runner runner) {
-    uncount(runner.poolEntry());
-    runner.close();
+  void close(Entry entry) {
+    uncount(entry);
+    entry.close();
   }
 
   /** Whether idle connections may keep more than a few cached pages. */
@@ -276,8 +279,8 @@ public final class ConnectionPool {
     }
   }
 
-  private synchronized @Nullable Runner evict() {
-    Runner victim = null;
+  private synchronized @Nullable Entry evict() {
+    Entry victim = null;
     for (int seen = 0; victim == null && seen < members.size(); seen += SAMPLE) {
       victim = takeOldest(members, Long.MAX_VALUE);
     }
@@ -285,7 +288,7 @@ public final class ConnectionPool {
   }
 
   /** Takes the least recently used of the next few, if it has been idle since before a miss. */
-  private static @Nullable Runner takeOldest(Deque<Entry> ring, long beforeMiss) {
+  private static @Nullable Entry takeOldest(Deque<Entry> ring, long beforeMiss) {
     Entry oldest = null;
     long oldestMiss = beforeMiss;
     for (int left = Math.min(SAMPLE, ring.size()); left > 0; left--) {
@@ -296,12 +299,12 @@ public final class ConnectionPool {
         oldestMiss = entry.usedAtMiss;
       }
     }
-    return oldest != null && takeIfIdle(oldest) ? oldest.runner : null;
+    return oldest != null && takeIfIdle(oldest) ? oldest : null;
   }
 
   private static boolean takeIfIdle(Entry entry) {
     Bucket bucket = entry.bucket;
-    boolean taken = bucket != null && bucket.remove(entry.runner);
+    boolean taken = bucket != null && bucket.remove(entry);
     if (taken) {
       entry.bucket = null;
     }
@@ -309,8 +312,6 @@ public final class ConnectionPool {
   }
 
   public synchronized void closeIdle() {
-    List.copyOf(members).stream()
-        .filter(ConnectionPool::takeIfIdle)
-        .forEach(entry -> close(entry.runner));
+    List.copyOf(members).stream().filter(ConnectionPool::takeIfIdle).forEach(this::close);
   }
 }

@@ -485,7 +485,14 @@ final class DatabaseFile implements VfsFile {
   /** For the snapshot that {@code backing} holds. */
   static Bucket bucketOf(Backing backing, SessionResources shared) {
     try {
-      return backing.schema().bucket(backing, shared);
+      SchemaMemo memo = backing.schema();
+      Bucket kept = memo.keptBucket();
+      if (kept != null) {
+        return kept;
+      }
+      Schema schema = SchemaReader.read(backing);
+      byte[] header = backing.pageCount() == 0 ? null : backing.header();
+      return memo.learn(schema, header, backing.account(), shared);
     } catch (RuntimeException e) {
       throw SqlFailure.unreadable(e);
     }

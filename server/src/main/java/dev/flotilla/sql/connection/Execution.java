@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * lock it is not reset, as that would zero {@code changes()}: SQLite resumes at the instruction
  * that locks.
  */
-final class Execution {
+final class Execution implements Sandbox.Running {
   private static final double NANOS_PER_MILLI = 1e6;
 
   private final Connection connection;
@@ -106,14 +106,16 @@ final class Execution {
     commitCheck = check;
   }
 
-  void beforeCommit() {
+  @Override
+  public void beforeCommit() {
     if (commitCheck != null) {
       commitCheck.run();
     }
   }
 
   /** Whether a token's rights were checked, which holds only for the schema of that moment. */
-  boolean wasCheckedForRights() {
+  @Override
+  public boolean wasCheckedForRights() {
     return rightsCheck != null;
   }
 
@@ -121,7 +123,8 @@ final class Execution {
     return prepared != null;
   }
 
-  Prepared prepared() {
+  @Override
+  public Prepared prepared() {
     return requireNonNull(prepared);
   }
 
@@ -187,14 +190,16 @@ final class Execution {
    * SQLite is compiling the running statement again, or one within it. The new program may update
    * rows though the first did not.
    */
-  void onCompilingUpdate() {
+  @Override
+  public void onCompilingUpdate() {
     if (prepared().kind().changesRows() && !prepared().traits().mayUpdate()) {
       prepared().traits().onLateUpdate();
       hookRows();
     }
   }
 
-  void beforeUpdate(RowUpdate update) {
+  @Override
+  public void beforeUpdate(RowUpdate update) {
     storedColumns.check(update, prepared().statement());
   }
 
@@ -512,7 +517,8 @@ final class Execution {
   }
 
   /** Whether this statement and those before it write with nothing but DELETE and DROP. */
-  boolean transactionOnlyDeletes() {
+  @Override
+  public boolean transactionOnlyDeletes() {
     Kind kind = prepared().kind();
     return tally.total().own().compareTo(Change.DELETES) <= 0
         && (kind == Kind.DELETE
@@ -521,7 +527,8 @@ final class Execution {
             || !prepared().writes());
   }
 
-  Effect transactionEffect() {
+  @Override
+  public Effect transactionEffect() {
     return tally.total().plus(effect());
   }
 
@@ -529,7 +536,8 @@ final class Execution {
    * False for a query, which can commit only from within a function, and then carries on. So does a
    * statement for which {@code changes()} is being set.
    */
-  boolean endsAtCommit() {
+  @Override
+  public boolean endsAtCommit() {
     return !adopting && (prepared().writes() || prepared().kind().controlsTransaction());
   }
 }

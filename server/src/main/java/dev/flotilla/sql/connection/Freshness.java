@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>Unless the schema is plain, it remembers nothing from a statement that was undone.
  * </ol>
  *
- * <p>{@link DatabaseFile} does the same for cached pages, and {@link Runner#detach} for what a
+ * <p>{@link DatabaseFile} does the same for cached pages, and {@code PooledConnection} for what a
  * stream has set.
  */
 @SuppressWarnings("ReferenceEquality") // A bucket or a memo is its identity.

@@ -1,8 +1,11 @@
 package dev.flotilla.sql.connection;
 
+import dev.flotilla.sql.schema.BlobSearch;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.program.TextRanges;
+import dev.flotilla.sqlite.program.TextRanges.Range;
+import java.util.function.Function;
 
 /**
  * Keeps a statement's plan from missing blobs. SQLite turns {@code LIKE 'ab%'} into a search of an
@@ -16,7 +19,7 @@ import dev.flotilla.sqlite.program.TextRanges;
 final class PatternRanges {
   private final Connection connection;
   private final Statement statement;
-  private final StatementCache cache;
+  private final Function<Range, BlobSearch> blobSearches;
 
   /** The ranges of the last plan in which patterns could use indexes. */
   private TextRanges ranges = new TextRanges();
@@ -26,8 +29,9 @@ final class PatternRanges {
   /** Whether that plan has been given up for one that tests each row. */
   private boolean givenUp;
 
-  PatternRanges(Connection connection, StatementCache cache, Statement statement) {
-    this.cache = cache;
+  PatternRanges(
+      Connection connection, Statement statement, Function<Range, BlobSearch> blobSearches) {
+    this.blobSearches = blobSearches;
     this.connection = connection;
     this.statement = statement;
   }
@@ -54,7 +58,6 @@ final class PatternRanges {
   private boolean mayMissRows() {
     return ranges.areInOuterJoin()
         || ranges.maySearchOwnRows()
-        || ranges.all().stream()
-            .anyMatch(range -> cache.blobSearch(connection, range).mayFindOne());
+        || ranges.all().stream().anyMatch(range -> blobSearches.apply(range).mayFindOne());
   }
 }

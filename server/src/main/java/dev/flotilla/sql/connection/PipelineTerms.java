@@ -22,7 +22,7 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** What one pipeline may do and for how long, and what it has used. */
-public final class PipelineTerms {
+public final class PipelineTerms implements AnswerWriter.Terms {
   /** Reading this many pages takes about as long as SQLite runs between its own checks. */
   private static final int PAGES_PER_CHECK = 8;
 
@@ -100,6 +100,7 @@ public final class PipelineTerms {
   }
 
   /** Call it before anything that could sleep, or run for long with no check. */
+  @Override
   public void beforeLongWork() {
     if (brief) {
       throw NeedsWorker.INSTANCE;
@@ -115,7 +116,8 @@ public final class PipelineTerms {
     return backing.writeKey();
   }
 
-  Tenant tenant() {
+  @Override
+  public Tenant tenant() {
     return backing.tenant();
   }
 
@@ -141,7 +143,8 @@ public final class PipelineTerms {
     return grant.getMayCloseUnseen();
   }
 
-  boolean refusesInfinity() {
+  @Override
+  public boolean refusesInfinity() {
     return grant.getRefusesInfinity();
   }
 
@@ -151,7 +154,8 @@ public final class PipelineTerms {
   }
 
   /** Whether the statements are ours for now. They may always write, and count for nothing. */
-  boolean isUpkeep() {
+  @Override
+  public boolean isUpkeep() {
     return upkeep;
   }
 
@@ -281,7 +285,8 @@ public final class PipelineTerms {
     }
   }
 
-  void awaitRation(long answerBytes) {
+  @Override
+  public void awaitRation(long answerBytes) {
     while (!backing.takeRation(answerBytes)) {
       if (isOutOfTime()) {
         throw SQLITE_INTERRUPT.because(

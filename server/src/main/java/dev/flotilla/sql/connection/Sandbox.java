@@ -36,6 +36,25 @@ import org.jspecify.annotations.Nullable;
  * statement compiles or runs. Our own rollbacks, which must not fail, run outside them.
  */
 final class Sandbox implements Supervisor, DatabaseFile.Gate {
+  /** The statement that is running, to which SQLite's callbacks are passed on. */
+  interface Running {
+    Prepared prepared();
+
+    boolean wasCheckedForRights();
+
+    boolean transactionOnlyDeletes();
+
+    TransactionTally.Effect transactionEffect();
+
+    boolean endsAtCommit();
+
+    void onCompilingUpdate();
+
+    void beforeUpdate(RowUpdate update);
+
+    void beforeCommit();
+  }
+
   /** The work on a larger value can take too long between two checks. */
   private static final int MAX_BRIEF_ALLOCATION_BYTES = 32 << 10;
 
@@ -57,7 +76,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private PipelineTerms terms;
 
   private boolean enforced;
-  private @Nullable Execution running;
+  private @Nullable Running running;
   private boolean readOnlyTransaction;
   private boolean hasIgnoredInsert;
 
@@ -99,7 +118,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   }
 
   /** Holds SQLite to the pipeline's terms, while it compiles or else runs {@code execution}. */
-  void enforce(@Nullable Execution execution) {
+  void enforce(@Nullable Running execution) {
     enforced = true;
     running = execution;
     if (execution != null) {

@@ -47,38 +47,38 @@ public final class SchemaMemo {
     }
   }
 
-  /** {@code backing} must hold a snapshot that has this memo. */
-  ConnectionPool.Bucket bucket(Backing backing, SessionResources shared) {
-    ConnectionPool.Bucket known = keptBucket();
-    if (known == null) {
-      Schema schema = SchemaReader.read(backing);
-      if (!isKnown()) {
-        noteNeeds(schema, backing, shared.library());
-      }
-      ByteString format =
-          backing.pageCount() == 0 ? ByteString.EMPTY : Header.format(backing.header());
-      known = shared.connections().bucket(backing.account(), format, schema);
-      known.users++;
-      pool = shared.connections();
-      if (schema.heapBytes() > MAX_KEPT_BYTES) {
-        largeBucket = new WeakReference<>(known);
-      } else {
-        bucket = known;
-      }
+  /**
+   * Takes note of a snapshot that has this memo, and finds its schema's bucket.
+   *
+   * @param header null if the database has no page
+   */
+  ConnectionPool.Bucket learn(
+      Schema schema, byte @Nullable [] header, long account, SessionResources shared) {
+    if (!isKnown()) {
+      noteNeeds(schema, header, shared.library());
     }
-    return known;
+    ByteString format = header == null ? ByteString.EMPTY : Header.format(header);
+    ConnectionPool.Bucket found = shared.connections().bucket(account, format, schema);
+    found.users++;
+    pool = shared.connections();
+    if (schema.heapBytes() > MAX_KEPT_BYTES) {
+      largeBucket = new WeakReference<>(found);
+    } else {
+      bucket = found;
+    }
+    return found;
   }
 
-  private ConnectionPool.@Nullable Bucket keptBucket() {
+  ConnectionPool.@Nullable Bucket keptBucket() {
     WeakReference<ConnectionPool.Bucket> large = largeBucket;
     return large == null ? bucket : large.get();
   }
 
-  private void noteNeeds(Schema schema, Backing backing, Sqlite library) {
+  private void noteNeeds(Schema schema, byte @Nullable [] header, Sqlite library) {
     WriterVersion writer =
-        backing.pageCount() == 0
+        header == null
             ? WriterVersion.of(library)
-            : new WriterVersion(Header.writerVersion(backing.header()));
+            : new WriterVersion(Header.writerVersion(header));
     upgradeNeed = upgradeNeedOf(writer.withWordsChecked(false), schema, library);
     hasUncheckedWords =
         schema.mayHaveDoubtfulWords()

@@ -18,6 +18,7 @@ import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.IndexLists;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.Unindexing;
+import dev.flotilla.sql.text.JoinsByName;
 import dev.flotilla.sql.text.JsonInputs;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.TextTally;
@@ -170,7 +171,7 @@ final class SchemaReader {
     String kind = definition.type();
     String text = Ascii.toUpperCase(definition.sql());
     mayHavePartialIndex |= kind.equals("index") && text.contains("WHERE");
-    mayJoinByName |= UnreportedReads.mayJoinByName(text);
+    mayJoinByName |= JoinsByName.mayBeIn(text);
     if (kind.equals("table") || kind.equals("index")) {
       mayStorePatterns |= hasPattern(text);
       mayStoreRegularExpressions |= text.contains("REGEXP");

@@ -5,6 +5,7 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_ERROR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.runtime.WireReader;
+import dev.flotilla.sql.resource.StoredSql;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.wire.hrana.Stmt;
 import java.util.Arrays;

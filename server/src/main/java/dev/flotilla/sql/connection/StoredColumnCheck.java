@@ -3,6 +3,7 @@ package dev.flotilla.sql.connection;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Iterables;
 import dev.flotilla.sql.sandbox.Traits;
+import dev.flotilla.sql.sandbox.WatchedColumn;
 import dev.flotilla.sql.schema.Definition;
 import dev.flotilla.sql.schema.Schema;
 import dev.flotilla.sql.schema.StoredValueCopies;

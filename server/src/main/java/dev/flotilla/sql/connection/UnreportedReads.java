@@ -5,11 +5,11 @@ import com.google.common.collect.ImmutableList;
 import dev.flotilla.sql.sandbox.Guard;
 import dev.flotilla.sql.sandbox.Traits;
 import dev.flotilla.sql.sandbox.Traits.Kind;
+import dev.flotilla.sql.text.JoinsByName;
 import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.action.Action;
 import dev.flotilla.sqlite.program.Footprint;
-import java.util.regex.Pattern;
 
 /**
  * Adds to a connection's {@link Traits} the reads that SQLite's authorizer does not report: those
@@ -18,11 +18,6 @@ import java.util.regex.Pattern;
  * statement's {@link Footprint}, and spares that cost where no read can be missing.
  */
 final class UnreportedReads {
-  /** It lets most prose in strings pass, but a comment may come between any two tokens. */
-  private static final Pattern JOIN_BY_NAME =
-      Pattern.compile(
-          "(?:USING|NATURAL)[\\s\\uFEFF]*+(?:\\(|--|/\\*|JOIN|LEFT|RIGHT|FULL|INNER|OUTER|CROSS)");
-
   /** The virtual tables that {@link Traits} has to know by name. */
   private static final ImmutableList<String> NAMED =
       ImmutableList.of("pragma_data_version", "pragma_integrity_check", "pragma_quick_check");
@@ -38,19 +33,13 @@ final class UnreportedReads {
     this.freshness = freshness;
   }
 
-  /** False only if this SQL, in upper case, has no {@code USING} join and no natural one. */
-  static boolean mayJoinByName(String sql) {
-    // The plain searches are many times faster than the pattern.
-    return (sql.contains("USING") || sql.contains("NATURAL")) && JOIN_BY_NAME.matcher(sql).find();
-  }
-
   /** Call it once the statement has compiled, and before {@link Guard#endCompiling}. */
   void addTo(Traits traits, Statement statement) {
     if (traits.kind().controlsTransaction() || statement.isExplain()) {
       return;
     }
     String sql = Ascii.toUpperCase(statement.sql());
-    boolean joinsByName = mayJoinByName(sql);
+    boolean joinsByName = JoinsByName.mayBeIn(sql);
     definedJoinByName |= joinsByName && traits.kind() == Kind.DEFINE;
     if ((joinsByName || schemaMayJoinByName() || mayReadWithNoReport(traits, sql))
         && !SqlTokens.ofStatement(sql).isAt("PRAGMA")) {

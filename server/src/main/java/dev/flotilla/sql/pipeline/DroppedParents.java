@@ -36,7 +36,7 @@ final class DroppedParents {
     Prepared started = runner.started();
     isUndoing = started.kind().rollsBack();
     drop = null;
-    if (!runner.inTransaction()) {
+    if (!runner.transaction().isOpen()) {
       changed.clear();
     }
     if (started.kind() == Kind.DROP) {
@@ -46,7 +46,7 @@ final class DroppedParents {
       SqlFailure failure = refusal();
       changed.clear();
       runner.dropUnstarted();
-      runner.lose(failure);
+      runner.transaction().lose(failure);
       throw failure;
     }
   }
@@ -91,7 +91,7 @@ final class DroppedParents {
       return true;
     }
     List<Definition> parts =
-        runner.definitions().stream().filter(it -> isChanged(it.table())).toList();
+        runner.upkeep().definitions().stream().filter(it -> isChanged(it.table())).toList();
     return runner.testPlanOfStarted(plan -> parts.stream().anyMatch(it -> reads(plan, it)));
   }
 

@@ -18,7 +18,7 @@ final class IgnoredKeysPragma {
 
   void onStarted(Runner runner) {
     Prepared started = runner.started();
-    if (!runner.inTransaction()) {
+    if (!runner.transaction().isOpen()) {
       wantsKeysOff = false;
     } else if (started.kind() == Kind.PRAGMA) {
       ForeignKeysPragma.turnsOn(started.statement().sql())

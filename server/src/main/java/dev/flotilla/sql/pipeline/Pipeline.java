@@ -16,8 +16,8 @@ import dev.flotilla.sql.alter.StaleIndexes;
 import dev.flotilla.sql.connection.AnswerWriter;
 import dev.flotilla.sql.connection.PipelineTerms;
 import dev.flotilla.sql.connection.StatementRequest;
-import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.resource.StoredSql;
 import dev.flotilla.sqlite.Script;
 import dev.flotilla.wire.hrana.Autocommit;
 import dev.flotilla.wire.hrana.BatchRan;
@@ -265,7 +265,8 @@ final class Pipeline {
   }
 
   private void beforeStatement() {
-    ownsTransaction = ownsTransaction || !session.inTransaction() || session.runner().isHalted();
+    ownsTransaction =
+        ownsTransaction || !session.inTransaction() || session.runner().transaction().isHalted();
   }
 
   /**
@@ -274,7 +275,7 @@ final class Pipeline {
    */
   private void haltOwnTransaction(SqlFailure failure) {
     if (ownsTransaction && session.inTransaction() && isServerless()) {
-      session.runner().halt(failure);
+      session.runner().transaction().halt(failure);
     }
   }
 

@@ -95,11 +95,11 @@ public final class Push {
     if (change.kind() == Kind.COMMIT) {
       failed.check();
       // A replica cannot take back an insert that has been refused, but only delete its row.
-      runner.tally().pardonIfPagesAreFreed();
+      runner.transaction().tally().pardonIfPagesAreFreed();
     }
     Optional<SqlFailure> misnamed = keys.refusalOf(change);
     misnamed.ifPresent(it -> failed.addTable(change.table(), it));
-    effectBefore = runner.tally().total();
+    effectBefore = runner.transaction().tally().total();
     changesBefore = runner.numbers().getTotalChanges();
     return misnamed.isEmpty() && !change.table().equals(ReplicaSchema.NOTES);
   }
@@ -107,7 +107,7 @@ public final class Push {
   void afterStep() {
     failed.onApplied(change);
     if (++stepsRun == PushReceipt.OPENING_STEPS || change.table().equals(RECEIPTS)) {
-      runner.tally().pardonSince(effectBefore);
+      runner.transaction().tally().pardonSince(effectBefore);
     }
     if (stepsRun == PushReceipt.OPENING_STEPS) {
       receipt.ifPresent(this::applyOnlyOnce);
@@ -121,7 +121,7 @@ public final class Push {
   private void applyOnlyOnce(PushReceipt sent) {
     if (sent.isReached(sql)) {
       // The other steps are then skipped, which the client takes for success.
-      runner.rollBack();
+      runner.transaction().rollBack();
     } else if (sent.repeatsChanges(sql)) {
       throw SQLITE_CONSTRAINT.because(
           "an earlier push has just applied some of these changes; push again");
@@ -145,7 +145,7 @@ public final class Push {
    */
   boolean isDoneDespite(SqlFailure failure) {
     if (change.changesRow()) {
-      return runner.inTransaction()
+      return runner.transaction().isOpen()
           && runner.numbers().getTotalChanges() == changesBefore
           && failed.add(change, failure);
     }
@@ -155,7 +155,7 @@ public final class Push {
 
   /** Gives the error for the whole batch, since the client ignores those of some steps. */
   SqlFailure giveUp(SqlFailure cause) {
-    runner.rollBack();
+    runner.transaction().rollBack();
     return cause.during("applying a push, of which nothing was kept");
   }
 }

@@ -6,12 +6,13 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.alter.IndexUpgrade;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.connection.PooledConnection;
 import dev.flotilla.sql.connection.Runner;
 import dev.flotilla.sql.connection.SessionResources;
-import dev.flotilla.sql.connection.StoredSql;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.StatementCounts;
+import dev.flotilla.sql.resource.StoredSql;
 import dev.flotilla.sql.text.TextWork;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
@@ -52,7 +53,7 @@ final class SqlSession implements Session {
   private @Nullable StreamState carried;
 
   // Changed under the session's lock, so that abandoning never reaches another stream's connection.
-  private @Nullable Runner runner;
+  private @Nullable PooledConnection connection;
   private boolean abandoned;
 
   SqlSession(SessionResources shared, Backing backing) {
@@ -69,7 +70,7 @@ final class SqlSession implements Session {
   public void start(Buffer requests, Buffer answer, Grant grant, long deadlineNanos) {
     checkState(state == State.IDLE, "the last pipeline has not finished");
     state = State.UNFINISHED;
-    if (grant.getForeignKeysOff() && runner == null && carried == null) {
+    if (grant.getForeignKeysOff() && connection == null && carried == null) {
       carried = KEYS_OFF;
     }
     terms.start(answer, grant, deadlineNanos);
@@ -94,40 +95,40 @@ final class SqlSession implements Session {
       var _ = work.keepTo(outer);
       bounds.memory().trim();
     }
-    if (runner != null && !pipeline.closedStream()) {
-      runner.rest(finished);
+    if (connection != null && !pipeline.closedStream()) {
+      connection.rest(finished);
     }
     state = finished ? State.IDLE : State.UNFINISHED;
     return finished ? Progress.FINISHED : Progress.NEEDS_LOCK;
   }
 
-  /** The stream's connection, which this borrows if need be. */
+  /** The runner of the stream's connection, which this borrows if need be. */
   Runner runner() {
-    Runner open = runner;
+    PooledConnection open = connection;
     if (open == null) {
-      open = Runner.borrow(shared, backing, terms, maySetAutoVacuum);
+      open = PooledConnection.borrow(shared, backing, terms, maySetAutoVacuum);
       synchronized (this) {
-        runner = open;
+        connection = open;
       }
       if (carried != null) {
-        open.unpack(carried);
+        open.runner().unpack(carried);
         carried = null;
       }
     }
-    return open;
+    return open.runner();
   }
 
   /** Must come before a request's statements. False if it waits for the write lock. */
   boolean upgradeIndexes() {
-    if (!runner().isUpgradeDue() && !terms.isUpgradeDeferred()) {
+    if (!runner().upkeep().isUpgradeDue() && !terms.isUpgradeDeferred()) {
       return true;
     }
     return new IndexUpgrade(runner(), terms).run();
   }
 
   boolean hasForeignKeys() {
-    return runner != null
-        ? runner.hasForeignKeys()
+    return connection != null
+        ? connection.runner().hasForeignKeys()
         : carried == null || !carried.getForeignKeysOff();
   }
 
@@ -143,8 +144,8 @@ final class SqlSession implements Session {
   void endStream() {
     carried = null;
     storedSql.clear();
-    if (runner != null && runner.inTransaction()) {
-      runner.rollBack();
+    if (connection != null && connection.runner().transaction().isOpen()) {
+      connection.runner().transaction().rollBack();
     }
   }
 
@@ -155,12 +156,12 @@ final class SqlSession implements Session {
 
   @Override
   public boolean inTransaction() {
-    return runner != null && runner.inTransaction();
+    return connection != null && connection.runner().transaction().isOpen();
   }
 
   @Override
   public List<WriteKey> writeKeys() {
-    return runner == null ? List.of() : runner.writeKeys();
+    return connection == null ? List.of() : connection.runner().transaction().writeKeys();
   }
 
   @Override
@@ -183,7 +184,7 @@ final class SqlSession implements Session {
     return OWN_HEAP_BYTES
         + storedSql.bytes()
         + WRITE_KEY_BYTES * writeKeys().size()
-        + (runner == null ? 0 : runner.memoryBytes());
+        + (connection == null ? 0 : connection.memoryBytes());
   }
 
   @Override
@@ -194,7 +195,7 @@ final class SqlSession implements Session {
   @Override
   public @Nullable StreamState pack() {
     StreamState.Builder packed = StreamState.newBuilder();
-    if (runner != null && (hasTurnedKeysOn() || !runner.pack(packed))) {
+    if (connection != null && (hasTurnedKeysOn() || !connection.runner().pack(packed))) {
       return null;
     }
     if (carried != null) {
@@ -205,22 +206,22 @@ final class SqlSession implements Session {
 
   @Override
   public StreamState numbers() {
-    return runner == null ? StreamState.getDefaultInstance() : runner.numbers();
+    return connection == null ? StreamState.getDefaultInstance() : connection.runner().numbers();
   }
 
   @Override
   public boolean isSpent() {
-    return runner != null && runner.isSpent();
+    return connection != null && connection.isSpent();
   }
 
   @Override
   public boolean isTied() {
-    return runner != null && (runner.isTied() || hasTurnedKeysOn());
+    return connection != null && (connection.runner().isTied() || hasTurnedKeysOn());
   }
 
   @Override
   public void unpack(StreamState packed) {
-    checkState(runner == null, "the session has a stream");
+    checkState(connection == null, "the session has a stream");
     storedSql.restore(packed.getStoredSqlMap());
     carried = packed;
   }
@@ -236,12 +237,12 @@ final class SqlSession implements Session {
   }
 
   private void end(boolean reuse) {
-    Runner open;
+    PooledConnection open;
     boolean sound;
     synchronized (this) {
-      open = runner;
+      open = connection;
       sound = reuse && !abandoned;
-      runner = null;
+      connection = null;
       abandoned = false;
     }
     boolean runsAgain = state != State.IDLE;
@@ -268,8 +269,8 @@ final class SqlSession implements Session {
   public synchronized void abandon() {
     interrupt();
     abandoned = true;
-    if (runner != null) {
-      runner.abandon();
+    if (connection != null) {
+      connection.abandon();
     }
   }
 

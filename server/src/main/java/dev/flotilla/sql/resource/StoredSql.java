@@ -1,11 +1,10 @@
-package dev.flotilla.sql.connection;
+package dev.flotilla.sql.resource;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQL_STORE_TOO_LARGE;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQL_STORE_TOO_MANY;
 
 import dev.flotilla.runtime.WireReader;
-import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.wire.hrana.CloseSql;
 import dev.flotilla.wire.hrana.StoreSql;
 import java.util.Collections;
@@ -60,7 +59,7 @@ public final class StoredSql {
     }
   }
 
-  String get(int id) {
+  public String get(int id) {
     String text = texts.get(id);
     if (text == null) {
       throw PROTOCOL_ERROR.because("SQL text " + id + " is not stored");

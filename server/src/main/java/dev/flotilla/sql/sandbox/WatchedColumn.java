@@ -1,4 +1,4 @@
-package dev.flotilla.sql.connection;
+package dev.flotilla.sql.sandbox;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
@@ -13,7 +13,7 @@ import java.util.BitSet;
 import java.util.List;
 
 /** A stored column that something relies on, with what {@link StoredColumnCheck} asks about it. */
-final class WatchedColumn {
+public final class WatchedColumn {
   private final TableColumns table;
   private final int position;
 
@@ -36,7 +36,7 @@ final class WatchedColumn {
     this.isSafeIndirectly = !table.hasUpdatingKey() && isSafeUnder(ofTriggers);
   }
 
-  static List<WatchedColumn> allOf(TableColumns table, StoredValueCopies copies) {
+  public static List<WatchedColumn> allOf(TableColumns table, StoredValueCopies copies) {
     BitSet loose = copies.withLooseCopies(table);
     List<SetClause> ofTriggers = copies.setClausesOfTriggers(table);
     return copies.reliedOn(table).stream()
@@ -45,7 +45,7 @@ final class WatchedColumn {
   }
 
   /** Whether the update changes it, and none of its inputs. */
-  boolean driftsIn(RowUpdate update) {
+  public boolean driftsIn(RowUpdate update) {
     if (!update.changes(position)) {
       return false;
     }
@@ -62,7 +62,7 @@ final class WatchedColumn {
    * constraints and triggers of the change if the clause sets an input. If that may not reach every
    * copy, the clause must also show that the change is meant, by setting the input to itself.
    */
-  boolean isSafeUnder(List<SetClause> clauses) {
+  public boolean isSafeUnder(List<SetClause> clauses) {
     TextWork.current().step(clauses.size());
     List<SetClause> own =
         clauses.stream().filter(it -> Ascii.equalsIgnoreCase(it.table(), table.table())).toList();
@@ -73,11 +73,11 @@ final class WatchedColumn {
   }
 
   /** Whether it may drift in any update that a trigger or a foreign key can make. */
-  boolean isSafeIndirectly() {
+  public boolean isSafeIndirectly() {
     return isSafeIndirectly;
   }
 
-  SqlFailure refusal() {
+  public SqlFailure refusal() {
     return SQLITE_CONSTRAINT.because(
         ("this write would change the stored column %s.%s though its inputs stay the same, and an"
                 + " index, a constraint, a trigger or a virtual table relies on its value. %s")
