@@ -42,6 +42,9 @@ public final class Leader implements RaftRole {
   /** The entry that opens the term. Earlier ones are committed only along with it. */
   private final long firstIndex;
 
+  /** The term in which this leader was elected. */
+  private final long term;
+
   /** See {@link Terms}. */
   public final long termId;
 
@@ -70,6 +73,7 @@ public final class Leader implements RaftRole {
     this.log = raft.log;
     this.handover = new Handover(raft, followers.values(), () -> firstSuccessor);
     this.confirmation = new Confirmation(raft, followers);
+    this.term = raft.term();
     this.firstIndex = log.lastIndex() + 1;
     this.termId = Terms.drawId(raft.node.random());
   }
@@ -137,8 +141,12 @@ public final class Leader implements RaftRole {
     return append(new Entry(entry.setTerm(raft.term()).build().toByteString()));
   }
 
-  /** The same, for one that has been encoded in this term. */
+  /** Appends an entry that has been encoded in this term, and returns its index. */
   public long append(Entry entry) {
+    checkState(
+        entry.term == term && raft.term() == term,
+        "a deposed leader of shard %s would append an entry",
+        raft.shard);
     log.append(entry);
     return log.lastIndex();
   }

@@ -300,7 +300,7 @@ public final class Raft {
     } else if (term > term()) {
       hardState.enterTerm(term);
       if (role instanceof Halted && hardState.halt() == null) {
-        role = firstRole();
+        become(firstRole());
       }
     }
   }
@@ -332,7 +332,7 @@ public final class Raft {
     setCondition(Condition.SOUND);
     witnessReports.end();
     votesHeldUntil = now;
-    role = new Follower(this, "");
+    become(new Follower(this, ""));
     if (isPreferredLeader()) {
       Candidate.canvass(this);
     }
@@ -381,6 +381,7 @@ public final class Raft {
   }
 
   public boolean writeTo(Batch batch) {
+    checkState(log.lastTerm() <= term(), "shard %s would store an entry of a future term", shard);
     publish();
     if (stateDiscarded) {
       batch.deleteRange(Space.STATE, RaftKeys.state(shard), Key.after(RaftKeys.state(shard)));
@@ -416,7 +417,15 @@ public final class Raft {
     return role;
   }
 
+  /** The legal steps are drawn in {@link RaftRole}. */
   public void become(RaftRole next) {
+    boolean isLegal =
+        switch (next) {
+          case Leader _ -> role instanceof Candidate;
+          case Candidate _ -> role instanceof Follower || role instanceof Candidate;
+          case Follower _, Recovering _, Halted _, Retiring _, NonMember _ -> true;
+        };
+    checkState(isLegal, "shard %s would stand or lead from a role that may not", shard);
     role = next;
   }
 
@@ -696,7 +705,7 @@ public final class Raft {
   private void observe(long term) {
     if (term > term()) {
       enterTerm(term);
-      role = new Follower(this, "");
+      become(new Follower(this, ""));
     }
   }
 
@@ -723,7 +732,7 @@ public final class Raft {
       LOG.warn("This node has had shard {} on a later disk", shard);
       hardState.distrust();
       hardState.lives.note(node.name(), latest);
-      role = new Recovering(this);
+      become(new Recovering(this));
     }
   }
 
@@ -780,7 +789,7 @@ public final class Raft {
     observe(term);
     if (deserves && hardState.tryVote(from)) {
       reply.setGranted(true).addAllObserved(witnessReports.observed());
-      role = new Follower(this, "");
+      become(new Follower(this, ""));
     }
     sendAfterSync(from, message().setVoteReply(reply));
   }

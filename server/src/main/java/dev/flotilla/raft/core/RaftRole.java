@@ -7,14 +7,17 @@ import java.util.Optional;
  * What a replica is doing in its group.
  *
  * <pre>
- * NonMember   -> Follower    it founds the shard
- * NonMember   -> Recovering  a member speaks to it
+ * NonMember  -> Follower    it founds the shard
+ * NonMember  -> Recovering  a member speaks to it
  * Recovering -> Follower    it has heard from all the other voters, or the shard is overridden
  * Follower   -> Candidate   the leader is silent, or hands over
  * Candidate  -> Leader      it wins a pre-vote, and then a vote
  * Candidate  -> Follower    it hears of a leader, or of a later term
  * Leader     -> Follower    it hears of a later term, loses its quorum, or hands over
- * any        -> NonMember    it learns that it has been removed
+ * any        -> Recovering  it learns that its node has had the shard on a later disk
+ * any        -> NonMember   it learns that it has been removed
+ * any        -> Retiring    it has been removed, but may not give its copy up yet
+ * Retiring   -> NonMember   it may give its copy up
  * any        -> Halted      it has proof that its shard has lost committed entries
  * Halted     -> Follower    the shard is in a later era
  * </pre>

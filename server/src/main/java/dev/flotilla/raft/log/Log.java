@@ -105,6 +105,10 @@ public final class Log {
     return entries.lastIndex();
   }
 
+  public long lastTerm() {
+    return termAt(lastIndex());
+  }
+
   public Position last() {
     return positionAt(lastIndex());
   }
