@@ -30,11 +30,6 @@ public final class NoticeLog {
     this.start = start;
   }
 
-  /** What the oldest notice follows. */
-  public ContentId start() {
-    return start;
-  }
-
   public ContentId end() {
     return kept.isEmpty() ? start : kept.getLast().notice().getContent();
   }

@@ -37,9 +37,4 @@ public final class Places {
   public void giveBack(Tenant tenant) {
     pool.giveBack(tenant, 1);
   }
-
-  /** For any thread. */
-  public long taken() {
-    return pool.totalDrawn();
-  }
 }

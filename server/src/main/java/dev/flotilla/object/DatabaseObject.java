@@ -3,7 +3,6 @@ package dev.flotilla.object;
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
-import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.port.ShardPort;
 import dev.flotilla.object.session.Draft;
@@ -114,10 +113,6 @@ public final class DatabaseObject {
   /** Its last stored version. For any thread. */
   public DatabaseView view() {
     return new StoredView(database);
-  }
-
-  public ReadSource readSource() {
-    return source;
   }
 
   /** Tells the lone reads, which may be on other loops. */

@@ -158,15 +158,6 @@ final class IdleStreams {
         .ifPresent(this::expire);
   }
 
-  /** Ends the transactions that read this version or a later one. */
-  void endThoseReading(long version) {
-    streams.values().stream()
-        .filter(
-            it -> it.heldVersion() >= version && it.heldVersion() != ReadWriteSession.NO_SNAPSHOT)
-        .toList()
-        .forEach(this::expire);
-  }
-
   void endTransaction(String baton) {
     Stream stream = streams.get(baton);
     if (stream != null && stream.inTransaction) {

@@ -25,10 +25,6 @@ public final class FileCommit {
     return this;
   }
 
-  public int nextPage() {
-    return nextPage;
-  }
-
   public int pagesLeft() {
     return pageCount - nextPage + 1;
   }

@@ -39,10 +39,6 @@ public final class Header {
     return ByteBuffer.wrap(page).getInt(FREE_PAGES);
   }
 
-  public static void setPageCount(byte[] page, int pages) {
-    ByteBuffer.wrap(page).putInt(PAGE_COUNT, pages);
-  }
-
   public static int writerVersion(byte[] page) {
     return ByteBuffer.wrap(page).getInt(WRITER_VERSION);
   }
@@ -57,13 +53,6 @@ public final class Header {
 
   public static int textEncoding(byte[] page) {
     return ByteBuffer.wrap(page).getInt(TEXT_ENCODING);
-  }
-
-  /** A copy of page 1, with both counts of its commits raised by {@code amount}. */
-  public static byte[] addToCounters(byte[] page, long amount) {
-    byte[] copy = page.clone();
-    addToCounters(MemorySegment.ofArray(copy), 0, amount);
-    return copy;
   }
 
   /** The same in place, for a page at an offset. */

@@ -88,10 +88,6 @@ public final class ApiTokenRegistry {
                 .toList());
   }
 
-  public CompletableFuture<Minted> create(Claims.Api account, String name, Deadline deadline) {
-    return create(account, name, Set.of(), Reaches.WHOLE, Optional.empty(), deadline);
-  }
-
   /** The new token reaches no further than its minter, and expires no later. */
   public CompletableFuture<Minted> create(
       Claims.Api account,

@@ -18,7 +18,6 @@ import dev.flotilla.wire.sync.SyncPlan;
 import dev.flotilla.wire.sync.SyncStep;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Function;
 
 /**
  * A database as it was when one replica's request came, on a leader that has been confirmed since.
@@ -64,11 +63,6 @@ final class SyncSource {
 
   RemoteFile fileOf(Difference difference) {
     return differ.fileOf(difference.target());
-  }
-
-  <T> CompletableFuture<T> read(Difference difference, Function<RemoteFile, T> look) {
-    return leader.readPages(
-        () -> look.apply(fileOf(difference)), () -> checkKept(difference.target()));
   }
 
   CompletableFuture<Void> log(SyncStep step) {

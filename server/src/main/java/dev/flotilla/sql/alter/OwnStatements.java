@@ -17,7 +17,6 @@ import dev.flotilla.sql.schema.UpkeepSql;
 import dev.flotilla.sql.text.TextTally;
 import dev.flotilla.sqlite.text.Quote;
 import dev.flotilla.wire.hrana.Execute;
-import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
 import dev.flotilla.wire.hrana.Value;
@@ -52,10 +51,6 @@ public final class OwnStatements implements SchemaEditor {
     return requireNonNull(attempt(sql)).getRowsList().stream()
         .map(row -> row.getValues(0).getText().toStringUtf8())
         .toList();
-  }
-
-  public List<Row> rows(String sql, List<Value> arguments) {
-    return requireNonNull(attempt(requestFor(sql, arguments))).getRowsList();
   }
 
   @Override
