@@ -96,7 +96,7 @@ public sealed interface Claims {
   /** Calls them as one user. */
   record User(ForDatabase database, List<String> changes, EndUser identity) implements ForEndUser {}
 
-  /** It may be published. It calls those that are for anyone, and signs users in. */
+  /** An app key may be published. It calls those that are for anyone, and signs users in. */
   record AppKey(ForDatabase database, List<String> changes, Issuer issuer) implements ForEndUser {}
 
   /** Runs SQL in the databases of one group, and never in those of a later one of its name. */

@@ -252,8 +252,8 @@ public final class Tokens {
   }
 
   /**
-   * The same, for a caller that keeps the result. A database's token is not cached here, since
-   * there are millions and each has one use, which its edge remembers.
+   * Like {@link #verify}, for a caller that keeps the result. A database's token is not cached
+   * here, since there are millions and each has one use, which its edge remembers.
    */
   public Verified open(String token) {
     Verified known = verified.getIfPresent(token);

@@ -17,7 +17,7 @@ final class AccountChanges {
 
   private final NavigableMap<Long, Long> accountsBySequence = new TreeMap<>();
 
-  /** It has the changes of every entry after this one, up to {@link #last}. */
+  /** This list has the changes of every entry after this one, up to {@link #last}. */
   private long wholeAfter = NOTHING;
 
   private long last;

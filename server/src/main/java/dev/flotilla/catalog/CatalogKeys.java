@@ -80,7 +80,7 @@ final class CatalogKeys {
     return new Key().tag('s').int32(shard).int64(sequence).bytes();
   }
 
-  /** Of the key of an entry, or of its place in its shard. */
+  /** The sequence number from the key of an entry, or of its place in its shard. */
   static long sequenceOf(byte[] key) {
     return ByteBuffer.wrap(key).getLong(key.length - Long.BYTES);
   }

@@ -161,7 +161,9 @@ public record Quorums(List<Quorum> all) {
         .toList();
   }
 
-  /** Those, and the replicas that do not vote, from which a log that is far behind can learn. */
+  /**
+   * The voters, and the replicas that do not vote, from which a log that is far behind can learn.
+   */
   public List<Node> replicas(Topology topology) {
     return Stream.concat(topology.with(Role.ROUTING).stream(), voters(topology).stream())
         .distinct()

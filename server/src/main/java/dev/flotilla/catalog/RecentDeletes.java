@@ -51,7 +51,7 @@ final class RecentDeletes {
     return entry.hasDatabaseDeleted() && entry.getSequence() >= first;
   }
 
-  /** It is given every published entry, in order. */
+  /** This method is given every published entry, in order. */
   void onPublished(Tail.Item item) {
     if (takes(item.entry()) || Changes.isLiveDatabase(item.entry())) {
       Subject name = item.subjects().getFirst();

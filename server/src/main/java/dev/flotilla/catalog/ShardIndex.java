@@ -71,7 +71,7 @@ final class ShardIndex {
     return lastStart;
   }
 
-  /** It takes every published entry in order, whether or not that has a shard. */
+  /** The index takes every published entry in order, whether or not that has a shard. */
   void add(int shard, long sequence, Batch batch) {
     if (sequence >= firstStart) {
       if (startOf(sequence) != lastStart) {

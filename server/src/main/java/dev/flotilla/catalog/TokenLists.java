@@ -54,7 +54,7 @@ public final class TokenLists {
     return List.copyOf(family.values());
   }
 
-  /** Their offspring go too. */
+  /** The revoked tokens' offspring go too. */
   public static ApiTokens without(ApiTokens tokens, Predicate<ApiToken> revoked) {
     List<ApiToken> live = new ArrayList<>(tokens.getLiveList());
     live.removeAll(withOffspring(tokens, revoked));

@@ -44,7 +44,7 @@ record Revocations(Loop loop, Function<Duration, CompletableFuture<Boolean>> bac
                 }));
   }
 
-  /** It must not say that anything is in force, since the caller may have mistyped a name. */
+  /** The text must not say that anything is in force, since the caller may have mistyped a name. */
   private static String doubtAbout(Failure refusal) {
     if (refusal.code() != Code.NOT_FOUND) {
       throw refusal;

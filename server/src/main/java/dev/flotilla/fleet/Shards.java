@@ -55,7 +55,10 @@ public final class Shards {
     return shard.hasHealedFrom() ? shard.getHealedFrom() : ledEra(shard);
   }
 
-  /** The same, or that of an open override which may have served without the sequencer. */
+  /**
+   * Like {@link #wholeSinceEra}, or that of an open override which may have served without the
+   * sequencer.
+   */
   public static int lastServedLossEra(Placement shard) {
     return shard.getPending().getHeirsList().stream()
         .filter(NamedHeir::getMayLose)
@@ -63,7 +66,9 @@ public final class Shards {
         .reduce(wholeSinceEra(shard), Math::max);
   }
 
-  /** The same, or that of any override or restore that is still under way. */
+  /**
+   * Like {@link #lastServedLossEra}, or that of any override or restore that is still under way.
+   */
   public static int lastLossEra(Placement shard) {
     return shard.hasPending() && !shard.getPending().getHeals()
         ? shard.getEra()

@@ -47,7 +47,7 @@ public final class Witnesses {
     return names;
   }
 
-  /** Those that an outage of the control nodes' sites leaves running. */
+  /** The witnesses that an outage of the control nodes' sites leaves running. */
   public List<String> outsideCentre() {
     var _ = names();
     return outsideCentre;

@@ -51,13 +51,13 @@ final class DataShard extends Shard implements ShardState.Listener {
   private @Nullable Leadership leadership;
   private @Nullable EraStart eraStart;
 
-  /** It leads, and waits for its host's clock to be checked. */
+  /** This replica leads, and waits for its host's clock to be checked. */
   private boolean awaitsClock;
 
   /** When this replica saw the receipts age, or else opened. No leader aged them later. */
   private long agedNanos;
 
-  /** When this replica applied the last date mark, or else opened. */
+  /** When this replica applied the last date anchor, or else opened. */
   private long markedNanos;
 
   private HandedStreams handed = HandedStreams.getDefaultInstance();

@@ -21,7 +21,7 @@ public interface Encoding {
   /** Fills the empty {@code requests}, and gives the baton, which is empty for a new stream. */
   String readPipeline(Buffer body, Buffer requests);
 
-  /** The same for a cursor, which is one batch. */
+  /** Like {@link #readPipeline}, for a cursor, which is one batch. */
   String readCursor(Buffer body, Buffer requests);
 
   void writePipeline(Buffer requests, Buffer answer, Output out);

@@ -160,7 +160,7 @@ final class JsonInput implements AutoCloseable {
     return scratch;
   }
 
-  /** The same, with no copy unless it has escapes. */
+  /** Like {@link #utf8}, with no copy unless it has escapes. */
   ByteBuffer view(int value) {
     if (tape.kind(value) == Kind.STRING) {
       return ByteBuffer.wrap(tape.text(), tape.from(value), tape.until(value) - tape.from(value));

@@ -175,7 +175,7 @@ public final class StatementList implements BodyFormat {
     out.put('}').put('}');
   }
 
-  /** It leaves their object open. */
+  /** This method leaves their object open. */
   static void writeColumnsAndRows(WireReader result, JsonOutput out) {
     WireReader item = new WireReader();
     WireReader value = new WireReader();

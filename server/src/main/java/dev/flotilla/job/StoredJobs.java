@@ -59,7 +59,7 @@ public record StoredJobs(View store, int shard) {
     return new Key().int32(shard).tag('J').tag(kind);
   }
 
-  /** It may be a draft. */
+  /** The job may be a draft. */
   public Optional<JobRecord> find(JobRef ref) {
     return Optional.ofNullable(
         Records.get(store, STATE, key(JOB, ref).bytes(), JobRecord.parser()));

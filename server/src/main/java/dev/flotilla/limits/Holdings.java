@@ -32,7 +32,10 @@ public final class Holdings {
     return counted(heldBy(tenant), byAccount.getOrDefault(tenant.account(), 0L));
   }
 
-  /** The same, for holdings that are kept elsewhere. The account's include the database's. */
+  /**
+   * Like {@link #countedFor}, for holdings that are kept elsewhere. The account's include the
+   * database's.
+   */
   public static long counted(long ofDatabase, long ofAccount) {
     return Math.ceilDiv(ofDatabase + ofAccount, 2);
   }

@@ -23,7 +23,7 @@ public final class Places {
     }
   }
 
-  /** The same, and otherwise takes a place. */
+  /** Like {@link #checkRoomFor}, and otherwise takes a place. */
   public void take(Tenant tenant) {
     checkRoomFor(tenant);
     takeAnyway(tenant);

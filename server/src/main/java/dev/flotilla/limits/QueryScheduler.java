@@ -26,7 +26,7 @@ import java.time.Duration;
 public final class QueryScheduler {
   /** A query that has been admitted. It is either run or refused, once. */
   public interface Entry extends Runnable {
-    /** It is asked only of a query that has to wait. */
+    /** The tenant is asked only of a query that has to wait. */
     Tenant tenant();
 
     /** A stream that is open may hold a lock, so it goes first and is never refused. */
@@ -88,8 +88,9 @@ public final class QueryScheduler {
   private static final long MAX_WAIT_NANOS = SECONDS.toNanos(5);
 
   /**
-   * The same for one in a line that is over its share. Such a line moves slowly, and would hold its
-   * clients' connections for seconds, so that their later queries could not even be refused.
+   * Like {@link #MAX_WAIT_NANOS}, for one in a line that is over its share. Such a line moves
+   * slowly, and would hold its clients' connections for seconds, so that their later queries could
+   * not even be refused.
    */
   private static final long MAX_EXCESS_WAIT_NANOS = MILLISECONDS.toNanos(250);
 

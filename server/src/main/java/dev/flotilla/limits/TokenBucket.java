@@ -18,7 +18,7 @@ public final class TokenBucket {
   /** When it will be full again. */
   private long fullNanos;
 
-  /** It starts full, and then holds what it gains in {@code depth}. */
+  /** The bucket starts full, and then holds what it gains in {@code depth}. */
   public TokenBucket(long tokensPerSecond, Duration depth, long nowNanos) {
     checkArgument(tokensPerSecond > 0, "a bucket that is never refilled");
     this.nanosPerToken = NANOS_PER_SECOND / tokensPerSecond;

@@ -98,7 +98,9 @@ final class ActiveRequests {
     return request;
   }
 
-  /** Its stream is no longer among the idle ones, which were charged for its stored SQL. */
+  /**
+   * The request's stream is no longer among the idle ones, which were charged for its stored SQL.
+   */
   void add(Request request, long storedSqlBytes) {
     request.weight = shares.draw(database.tenant, request.requests.size() + storedSqlBytes);
     join(newest, request);

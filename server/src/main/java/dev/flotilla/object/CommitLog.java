@@ -21,7 +21,7 @@ final class CommitLog {
     /** An entry has been stored, so there is more room, and perhaps a new stored version. */
     void onStored();
 
-    /** It has been closed, and the log has stored or lost all that it was given. */
+    /** This has been closed, and the shard's log has stored or lost all that it was given. */
     void onDrained();
   }
 

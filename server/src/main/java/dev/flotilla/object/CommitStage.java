@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * concerns only its own request.
  */
 final class CommitStage {
-  /** It is told of no outcome from within {@link #submit}. */
+  /** A listener is told of no outcome from within {@link #submit}. */
   interface Listener {
     /** Completes later, and fails unless the request's client is seen to wait. */
     CompletableFuture<?> lookForClient(Request request);
@@ -72,7 +72,7 @@ final class CommitStage {
   /** The next entry's, if it is large. */
   private @Nullable CompletableFuture<Void> turn;
 
-  /** It is reported once the log is empty, so that no entry outlasts its request. */
+  /** The refusal is reported once the log is empty, so that no entry outlasts its request. */
   private @Nullable Failure refusal;
 
   CommitStage(

@@ -110,7 +110,7 @@ public final class DatabaseObject {
     return new ObjectHandOver(node.resources.loop, engine, requests, streams);
   }
 
-  /** Its last stored version. For any thread. */
+  /** The database's last stored version. For any thread. */
   public DatabaseView view() {
     return new StoredView(database);
   }

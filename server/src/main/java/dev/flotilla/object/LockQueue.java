@@ -61,7 +61,7 @@ final class LockQueue {
     return removed;
   }
 
-  /** Those whose snapshot is older than {@code head}. */
+  /** The requests whose snapshot is older than {@code head}. */
   List<Request> removeStale(long head) {
     if (!mayHaveSnapshots) {
       return List.of();

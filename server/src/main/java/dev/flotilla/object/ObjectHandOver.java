@@ -48,7 +48,7 @@ public final class ObjectHandOver {
     return requests.anyMatch(ObjectHandOver::isHalfDone);
   }
 
-  /** The same, of a request that will not be over in a moment. */
+  /** Like {@link #hasHalfDoneRequest}, of a request that will not be over in a moment. */
   public boolean hasLongHalfDoneRequest() {
     long nowNanos = clock.nanoTime();
     return requests.anyMatch(it -> nowNanos - it.admittedNanos >= LONG_NANOS && isHalfDone(it));

@@ -35,16 +35,17 @@ final class Request {
 
   /** What may still become of the work that it has done. */
   enum Mode {
-    /** It came with no connection and has published nothing, so it can run afresh. */
+    /** The request came with no connection and has published nothing, so it can run afresh. */
     RESTARTABLE,
     /**
-     * The same, but a wait or an earlier attempt has taken some of its running time. It publishes
-     * no commit until it finishes, because a timeout must not apply half of a script.
+     * Like {@link #RESTARTABLE}, but a wait or an earlier attempt has taken some of its running
+     * time. It publishes no commit until it finishes, because a timeout must not apply half of a
+     * script.
      */
     RESTARTABLE_WHOLE,
     /** It is such a request on its last run, which cannot begin afresh. */
     WHOLE,
-    /** Its stream or its commits outlast a turn, so it can only go on. */
+    /** The request's stream or its commits outlast a turn, so it can only go on. */
     PIECEMEAL
   }
 
@@ -66,7 +67,7 @@ final class Request {
   /** What its stream had, for a session that has none of it yet. */
   @Nullable StreamState carried;
 
-  /** Of its baton, if its stream came with no connection. */
+  /** The baton's place in its stream. Null if the stream kept a connection. */
   @Nullable Turn turn;
 
   private RequestState state = new Ready();
@@ -117,10 +118,12 @@ final class Request {
 
   long lastCommit;
 
-  /** Its last commit, while the {@link CommitStage} has that. No other request sees it. */
+  /**
+   * The request's last commit, while the {@link CommitStage} has that. No other request sees it.
+   */
   @Nullable Version staged;
 
-  /** Its answer may leave once this version is stored. */
+  /** The request's answer may leave once this version is stored. */
   long awaitedVersion;
 
   /** Set if it is to fail, and by then has lost its connection or will at the end of its turn. */
@@ -196,12 +199,12 @@ final class Request {
     return mode == Mode.RESTARTABLE_WHOLE || mode == Mode.WHOLE;
   }
 
-  /** It has no time left to begin afresh. */
+  /** The request has no time left to begin afresh. */
   void onLastRun() {
     mode = keepsCommitsToItself() ? Mode.WHOLE : Mode.PIECEMEAL;
   }
 
-  /** It has published commits before its end. */
+  /** The request has published commits before its end. */
   void onPublishedPart() {
     mode = Mode.PIECEMEAL;
     granted = false;
@@ -229,7 +232,9 @@ final class Request {
     }
   }
 
-  /** It can end while a worker still reads its requests, and its caller then reuses them. */
+  /**
+   * The request can end while a worker still reads its requests, and its caller then reuses them.
+   */
   void moveToWorker(long pinnedVersion) {
     if (requests == call.requests) {
       requests = requests.share();
@@ -238,7 +243,9 @@ final class Request {
     moveTo(new OnWorker(pinnedVersion));
   }
 
-  /** Its answer holds the results of every turn that was kept, and not only of the last. */
+  /**
+   * The request's answer holds the results of every turn that was kept, and not only of the last.
+   */
   void dependOn(long version) {
     awaitedVersion = Math.max(awaitedVersion, version);
   }
@@ -324,7 +331,7 @@ final class Request {
     return closesStream;
   }
 
-  /** Its encoded answer, for whoever else wants it. */
+  /** The request's encoded answer, for whoever else wants it. */
   CompletableFuture<ByteString> outcome() {
     if (outcome == null) {
       outcome = new CompletableFuture<>();

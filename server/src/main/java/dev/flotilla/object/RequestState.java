@@ -28,11 +28,11 @@ sealed interface RequestState {
    */
   record OnWorker(long pinnedVersion) implements RequestState {}
 
-  /** It waits for the write lock, in the {@link LockQueue}. */
+  /** The request waits for the write lock, in the {@link LockQueue}. */
   record Parked(long sinceNanos) implements RequestState {}
 
   /**
-   * It has its answer, which waits at the output gate or for a quorum.
+   * The request has its answer, which waits at the output gate or for a quorum.
    *
    * @param committed whether its last turn committed
    * @param stream what it leaves for its stream's next request
@@ -45,7 +45,10 @@ sealed interface RequestState {
     }
   }
 
-  /** It has been given up, and its failure waits at the output gate for what it has committed. */
+  /**
+   * The request has been given up, and its failure waits at the output gate for what it has
+   * committed.
+   */
   record Dropped() implements RequestState {}
 
   /** Nothing more happens to it, though a worker that it has left behind may still be running. */

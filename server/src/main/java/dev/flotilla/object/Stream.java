@@ -54,7 +54,7 @@ final class Stream {
   String baton = "";
   long issuedNanos;
 
-  /** Its baton has been elsewhere, and may have been used there. */
+  /** The stream's baton has been elsewhere, and may have been used there. */
   boolean adopted;
 
   long leftByEdge;

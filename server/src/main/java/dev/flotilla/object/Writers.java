@@ -171,8 +171,8 @@ final class Writers {
   }
 
   /**
-   * Those that may keep the lock are refused first, and then those that pass them, while readers
-   * still have room. One that is half done is never refused.
+   * The requests that may keep the lock are refused first, and then those that pass them, while
+   * readers still have room. One that is half done is never refused.
    */
   private @Nullable Failure refusalToPark(Request request) {
     if (parked.size() < ASSURED_PARKED || request.hasWritten()) {

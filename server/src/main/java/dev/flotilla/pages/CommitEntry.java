@@ -57,7 +57,7 @@ public final class CommitEntry {
   /** The receipt has an idempotency key, so replicas store it. */
   private static final int KEYED = 4;
 
-  /** It replaces the whole content, and ends with the jobs that the new one has had. */
+  /** The commit replaces the whole content, and ends with the jobs that the new one has had. */
   private static final int RESTORE = 8;
 
   /** A job has made it, and it ends with that job. */

@@ -108,7 +108,7 @@ public final class CommitWriter {
     return finish(0, rowsWritten);
   }
 
-  /** The same, of a transaction that was let through though the database may not grow. */
+  /** Like {@link #end}, of a transaction that was let through though the database may not grow. */
   public CommitEntry endRestricted(long rowsWritten) {
     return finish(CommitEntry.RESTRICTED, rowsWritten);
   }

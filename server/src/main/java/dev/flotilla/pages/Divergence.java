@@ -30,7 +30,7 @@ public final class Divergence {
   private final long earlierVersion;
   private final long laterVersion;
 
-  /** Of the last layer in common, unless its database has been deleted. */
+  /** The history of the last layer in common, unless its database has been deleted. */
   private final Optional<History> history;
 
   Divergence(

@@ -55,7 +55,7 @@ public final class PageReader {
     return read(first, count, version, /* cached= */ true);
   }
 
-  /** The same, for pages that will not be read again soon. */
+  /** Like {@link #read}, for pages that will not be read again soon. */
   public Page[] stream(int first, int count, long version) {
     return read(first, count, version, /* cached= */ false);
   }

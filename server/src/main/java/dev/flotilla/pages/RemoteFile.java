@@ -20,7 +20,7 @@ public final class RemoteFile implements VfsFile {
   private static final int KEPT_PAGES = 2_048;
   private static final int LEAST_RUN = 4;
 
-  /** It blocks until it has the pages. */
+  /** A source blocks until it has the pages. */
   public interface Source {
     byte[] read(int first, int count);
   }

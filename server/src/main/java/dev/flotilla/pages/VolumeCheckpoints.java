@@ -17,7 +17,7 @@ public final class VolumeCheckpoints {
   /** An earlier node would drop them from the volume, and then remove their pages. */
   public static final int LEVEL = 6;
 
-  /** They are all in the database's record, which is stored whole. */
+  /** The checkpoints are all in the database's record, which is stored whole. */
   public static final int MOST = 100;
 
   private static final int PAGES_AT_ONCE = 128;
@@ -95,7 +95,10 @@ public final class VolumeCheckpoints {
     return pages * Page.BYTES;
   }
 
-  /** Those whose measure is out of date. Of several at one revision, the last has the pages. */
+  /**
+   * The checkpoints whose measure is out of date. Of several at one revision, the last has the
+   * pages.
+   */
   public static List<Gap> unmeasured(Volume volume) {
     List<Gap> gaps = new ArrayList<>();
     Revision next = volume.getFloor();

@@ -104,7 +104,8 @@ public final class Volumes {
   }
 
   /**
-   * The same, or else whether a checkpoint keeps it. The revisions after such a one may be gone.
+   * Like {@link #keeps}, or else whether a checkpoint keeps it. The revisions after such a one may
+   * be gone.
    */
   public static boolean canRead(Volume volume, Revision revision) {
     return keeps(volume, revision) || VolumeCheckpoints.keeping(volume, revision).isPresent();

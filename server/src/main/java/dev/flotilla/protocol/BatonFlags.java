@@ -26,7 +26,7 @@ public record BatonFlags(
     Tracking tracking, boolean hasKeysOff, boolean isTied, boolean holdsLock, boolean isNew) {
   /** What a client has been told, if it ends its requests by asking whether it is in autocommit. */
   public enum Tracking {
-    /** It did not ask, or its stream has nothing to lose. */
+    /** The client did not ask, or its stream has nothing to lose. */
     NONE(""),
     IN_TRANSACTION(TRACKED_START),
     /** The stream is in no transaction, but has a setting or has changed rows. */
@@ -183,7 +183,7 @@ public record BatonFlags(
         || parse(baton).getBesideStoredSql().getForeignKeysOff();
   }
 
-  /** Its host's part, which is empty if it is forged. */
+  /** The host's part of the baton, which is empty if it is forged. */
   public static Baton parse(String baton) {
     try {
       return Baton.parseFrom(

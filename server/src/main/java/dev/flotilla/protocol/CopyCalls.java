@@ -28,13 +28,15 @@ public final class CopyCalls {
   public static final Duration RESTORE_TIME = Duration.ofMinutes(30);
 
   /**
-   * It holds every acknowledged write. {@code BAD_REQUEST} for a time whose history is not kept.
+   * The snapshot holds every acknowledged write. {@code BAD_REQUEST} for a time whose history is
+   * not kept.
    */
   public static final Method<TakeSnapshot, Snapshot> SNAPSHOT =
       new Method<>(350, "copy.snapshot", Lane.REQUEST, TakeSnapshot.parser(), Snapshot.parser());
 
   /**
-   * It can be resent freely, to a later leader too. {@code CONFLICT} if the snapshot has expired.
+   * The call can be resent freely, to a later leader too. {@code CONFLICT} if the snapshot has
+   * expired.
    */
   public static final Method<ReadPages, Pages> READ =
       new Method<>(351, "copy.read", Lane.BULK, ReadPages.parser(), Pages.parser());
@@ -77,7 +79,7 @@ public final class CopyCalls {
       new Method<>(
           357, "copy.remove_checkpoint", Lane.REQUEST, CheckpointCall.parser(), Empty.parser());
 
-  /** It needs level 6. */
+  /** The call needs level 6. */
   public static final Method<CheckpointCall, CheckpointList> CHECKPOINTS =
       new Method<>(
           358, "copy.checkpoints", Lane.REQUEST, CheckpointCall.parser(), CheckpointList.parser());

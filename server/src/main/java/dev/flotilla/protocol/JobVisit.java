@@ -27,7 +27,7 @@ public record JobVisit(
      * is empty.
      */
     MARKED,
-    /** It meets every check, and then fails with {@code DRY_RUN}. */
+    /** The commit meets every check, and then fails with {@code DRY_RUN}. */
     DROPPED
   }
 

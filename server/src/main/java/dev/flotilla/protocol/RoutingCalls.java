@@ -36,7 +36,7 @@ public final class RoutingCalls {
       new Method<>(
           201, "routing.account", Lane.REQUEST, AccountQuery.parser(), AccountView.parser());
 
-  /** The same, which a host passes on to its own replicas for an edge. */
+  /** Like {@link #ACCOUNT}, which a host passes on to its own replicas for an edge. */
   public static final Method<AccountQuery, AccountView> ACCOUNT_BY_HOST =
       new Method<>(
           208,

@@ -91,7 +91,7 @@ public final class ShardCalls {
   public static final Method<Recall, Recalled> RECALL_DATABASES =
       new Method<>(311, "shard.recall_databases", Lane.BULK, Recall.parser(), Recalled.parser());
 
-  /** The same, to a ledger shard. */
+  /** Like {@link #RECALL_DATABASES}, to a ledger shard. */
   public static final Method<Recall, Recalled> RECALL_ACCOUNTS =
       new Method<>(312, "shard.recall_accounts", Lane.BULK, Recall.parser(), Recalled.parser());
 
@@ -105,7 +105,7 @@ public final class ShardCalls {
   public static final Method<HoldingsQuery, Holdings> HOLDINGS =
       new Method<>(685, "shard.holdings", Lane.BULK, HoldingsQuery.parser(), Holdings.parser());
 
-  /** It can be repeated. It needs level 6. */
+  /** The call can be repeated. It needs level 6. */
   public static final Method<Uncounted, Empty> COUNT =
       new Method<>(689, "shard.count", Lane.BULK, Uncounted.parser(), Empty.parser());
 

@@ -8,7 +8,7 @@ import dev.flotilla.wire.sync.SyncPlanOrBuilder;
 
 /** What a data shard's leader serves for embedded replicas. */
 public final class SyncCalls {
-  /** It can be resent freely. {@link CopyCalls#READ} gives the plan's pages. */
+  /** The call can be resent freely. {@link CopyCalls#READ} gives the plan's pages. */
   public static final Method<PlanSync, SyncPlan> PLAN =
       new Method<>(381, "sync.plan", Lane.REQUEST, PlanSync.parser(), SyncPlan.parser());
 

@@ -19,7 +19,7 @@ public enum TableAction {
     this.bit = bit;
   }
 
-  /** Its name in the API. */
+  /** The action's name in the API. */
   @Override
   public String toString() {
     return Ascii.toLowerCase(name());

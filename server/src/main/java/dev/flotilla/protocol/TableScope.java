@@ -10,7 +10,7 @@ import java.util.TreeMap;
 
 /** Tells tokens apart by their rules for tables, so that none gets what another has left. */
 public final class TableScope {
-  /** That of a token with no such rules. */
+  /** The scope of a token with no such rules. */
   public static final long WHOLE_DATABASE = 0;
 
   private TableScope() {}

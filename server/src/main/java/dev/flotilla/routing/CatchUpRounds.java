@@ -80,8 +80,9 @@ final class CatchUpRounds {
   }
 
   /**
-   * The same, but replicas count that cannot rule out old disks. Shards wait for this after a power
-   * cut, and so it must not need the centre. One whose mark shows an old disk still does not count.
+   * Like {@link #joinToLearnPublished}, but replicas count that cannot rule out old disks. Shards
+   * wait for this after a power cut, and so it must not need the centre. One whose mark shows an
+   * old disk still does not count.
    */
   CompletableFuture<Boolean> joinToLearnPlacements() {
     return joinToLearnPublished(Round::heardOut);

@@ -25,7 +25,9 @@ final class Inspector {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final int MAX_FINDINGS = 100;
 
-  /** It limits the rate, and lets this replica catch up with a shard that is a moment ahead. */
+  /**
+   * This pause limits the rate, and lets this replica catch up with a shard that is a moment ahead.
+   */
   private static final Duration PAGE_PAUSE = Duration.ofMillis(150);
 
   /** How long a shard is left alone after drift that can be mended, and after any other outcome. */

@@ -17,7 +17,7 @@ public final class BytesCache<V> {
 
   private record Entry<V>(byte[] key, V value) {}
 
-  /** They spare a look-up the entries that cannot match. */
+  /** The hashes spare a look-up the entries that cannot match. */
   private final int[] hashes;
 
   private final AtomicReferenceArray<@Nullable Entry<V>> entries;

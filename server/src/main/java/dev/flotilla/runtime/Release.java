@@ -9,7 +9,9 @@ import static java.util.Objects.requireNonNullElse;
  * @param oldestLevel the newest level of the release before, with which this one can share a fleet
  */
 public record Release(String name, int oldestLevel, int newestLevel) {
-  /** That of release 0.4.0. Older data has no level, and counts as this one once it is opened. */
+  /**
+   * The level of release 0.4.0. Older data has no level, and counts as this one once it is opened.
+   */
   public static final int FIRST_LEVEL = 4;
 
   private static final int OLDEST_LEVEL = 5;

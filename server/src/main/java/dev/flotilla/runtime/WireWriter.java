@@ -75,7 +75,7 @@ public final class WireWriter {
     return beginDelimited(out);
   }
 
-  /** The same, for a message in a stream of them, which has a length but no tag. */
+  /** Like {@link #begin}, for a message in a stream of them, which has a length but no tag. */
   public static int beginDelimited(Buffer out) {
     return out.put(0).size();
   }

@@ -205,7 +205,9 @@ public final class AgreedClock {
                 : completedFuture(null));
   }
 
-  /** It ends as soon as most of the hosts agree, or else when the rest have had their time. */
+  /**
+   * The check ends as soon as most of the hosts agree, or else when the rest have had their time.
+   */
   public CompletableFuture<Void> check(List<String> hosts) {
     Check check = new Check(hosts);
     List<CompletableFuture<Void>> calls =

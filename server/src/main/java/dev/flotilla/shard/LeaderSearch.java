@@ -164,7 +164,10 @@ public abstract class LeaderSearch {
     }
   }
 
-  /** It may have been drained since it last answered, and a machine that is off is slow to fail. */
+  /**
+   * The leader may have been drained since it last answered, and a machine that is off is slow to
+   * fail.
+   */
   private void sendIfStillMember(String leader) {
     withPlacement(placement -> {
       if (placement.getMembersList().contains(leader)) {

@@ -25,7 +25,7 @@ public final class QueryCodec {
 
   QueryCodec() {}
 
-  /** It leaves out the edge's name, which is the caller's. */
+  /** The encoding leaves out the edge's name, which is the caller's. */
   public static void write(QueryCall call, Buffer out) {
     out.put(call.requests.array(), 0, call.requests.size());
     write(out, Query.ROUTE_FIELD_NUMBER, call.route);

@@ -113,7 +113,7 @@ public final class QueryPort {
     return new Side(itsScheduler, itsReader, network);
   }
 
-  /** That of the node's own loop. */
+  /** The reader of the node's own loop. */
   public QueryCall.Reader reader() {
     return reader;
   }

@@ -44,7 +44,7 @@ public abstract class Shard implements StateMachine {
 
   private long storedCursor;
 
-  /** It follows the cursor, for those who wait. */
+  /** This watermark follows the cursor, for those who wait. */
   private final Watermark applied;
 
   /** On the leader, the last entry proposed, and the proposal that holds it. */

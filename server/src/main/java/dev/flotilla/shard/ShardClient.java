@@ -77,7 +77,7 @@ public final class ShardClient {
     return Strings.nullToEmpty(leaders.of(shard));
   }
 
-  /** The same, of every shard. */
+  /** Like {@link #lastLeader}, of every shard. */
   public Set<String> lastLeaders() {
     return leaders.all();
   }

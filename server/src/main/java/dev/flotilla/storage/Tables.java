@@ -5,7 +5,7 @@ package dev.flotilla.storage;
  * batches, each whole, that includes every flushed one. Writes block, so they are not for the loop.
  */
 public interface Tables extends View {
-  /** They are one batch, and are gone through once. */
+  /** The changes are one batch, and are gone through once. */
   void write(Iterable<Batch.Change> changes);
 
   default void write(Batch batch) {

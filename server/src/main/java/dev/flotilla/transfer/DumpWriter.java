@@ -166,7 +166,7 @@ final class DumpWriter implements Closeable {
     return SqlText.text(text.getBytes(UTF_8));
   }
 
-  /** Its data is in ordinary tables, which CREATE VIRTUAL TABLE would make anew. */
+  /** The table's data is in ordinary tables, which CREATE VIRTUAL TABLE would make anew. */
   private void planVirtualTable(String name, String sql) {
     add(
         "INSERT INTO sqlite_schema(type,name,tbl_name,rootpage,sql)VALUES('table',%s,%<s,0,%s);\n"

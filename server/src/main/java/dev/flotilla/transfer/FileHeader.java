@@ -49,7 +49,10 @@ public final class FileHeader {
     }
   }
 
-  /** Its last commits may be in a log beside it, and nothing in the file tells whether they are. */
+  /**
+   * The file's last commits may be in a log beside it, and nothing in the file tells whether they
+   * are.
+   */
   static void refuseIfMvcc(DiskFile file) throws IOException {
     if (Arrays.equals(file.read(FORMAT_VERSIONS, 2), new byte[] {MVCC_FORMAT, MVCC_FORMAT})) {
       throw Code.BAD_REQUEST.because(

@@ -55,7 +55,7 @@ final class Integrity {
     this.hasThisSqlite = writer.equals(WriterVersion.of(scratch.library(), writer.edition()));
   }
 
-  /** It leaves the virtual tables out, one of which could stop the whole check. */
+  /** The check leaves the virtual tables out, one of which could stop the whole check. */
   void checkOrdinaryTables() throws IOException {
     try (LocalDatabase database = scratch.openWatched(file, file.size())) {
       database.connection().dropVirtualTableModules();

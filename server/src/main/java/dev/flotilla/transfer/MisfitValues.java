@@ -40,7 +40,10 @@ final class MisfitValues {
 
   private final Set<String> withType = new HashSet<>();
 
-  /** It changes definitions in {@code database}, since a column that fails would end the check. */
+  /**
+   * The search changes definitions in {@code database}, since a column that fails would end the
+   * check.
+   */
   MisfitValues(LocalDatabase database) {
     this.database = database;
     for (String table : database.tables()) {

@@ -33,7 +33,10 @@ final class SnapshotLease {
     }
   }
 
-  /** It needs no access to the database, since the end of that may be what ended the export. */
+  /**
+   * Ending a lease needs no access to the database, since the end of that may be what ended the
+   * export.
+   */
   void end() {
     if (started && !lease.getEnded()) {
       lease.setEnded(true);

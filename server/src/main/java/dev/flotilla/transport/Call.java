@@ -19,10 +19,10 @@ public interface Call {
   /** By the loop's clock. */
   long deadlineNanos();
 
-  /** It may leave out a few hundred. */
+  /** The count may leave out a few hundred. */
   int requestBytes();
 
-  /** It may be called later than the call was made, or never. */
+  /** This method may be called later than the call was made, or never. */
   void writeRequest(Buffer out);
 
   /**

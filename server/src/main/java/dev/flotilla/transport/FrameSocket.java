@@ -109,7 +109,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   private boolean trusted;
   private boolean closed;
 
-  /** It has left the node's {@link LevelExchange}, so its owner sees to levels. */
+  /** The socket has left the node's {@link LevelExchange}, so its owner sees to levels. */
   private boolean hasMoved;
 
   FrameSocket(LocalEnd endpoint, Channel channel, Owner owner) {
@@ -196,7 +196,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     endpoint.outgoing().clear();
   }
 
-  /** It may {@link Buffer#take} the body. */
+  /** This method may {@link Buffer#take} the body. */
   void write(byte kind, long tag, int method, long account, Buffer body) {
     if (!closed) {
       writer.write(kind, tag, method, account, body);

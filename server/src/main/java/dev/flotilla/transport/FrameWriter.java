@@ -64,7 +64,7 @@ final class FrameWriter {
     }
   }
 
-  /** It may {@link Buffer#take} the body. */
+  /** This method may {@link Buffer#take} the body. */
   void write(byte kind, long tag, int method, long account, Buffer body) {
     boolean mayBePassed = kind == FrameSocket.ANSWER || (kind == FrameSocket.CALL && callsMayPass);
     if (mayBePassed && waitsItsTurn(account, body.size())) {

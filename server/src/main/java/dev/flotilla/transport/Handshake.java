@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Handshake {
   /**
-   * It tells apart the releases that had no levels. Later changes are told apart by their level.
+   * The version tells apart the releases that had no levels. Later changes are told apart by their
+   * level.
    */
   private static final int VERSION = 4;
 

@@ -37,7 +37,10 @@ final class Link implements Dial.Listener {
   /** How often the open link of a peer that is down is pinged. */
   private static final int PROBE_TICKS = 10;
 
-  /** It is closed after this long, since a proxy may acknowledge bytes that it cannot deliver. */
+  /**
+   * A suspended link is closed after this long, since a proxy may acknowledge bytes that it cannot
+   * deliver.
+   */
   static final int MAX_SUSPENDED_TICKS = 100;
 
   static final int MAX_MESSAGES = 1 << 16;

@@ -11,7 +11,7 @@ public interface LoopNetwork {
   /** The fleet's level from which there are such connections. */
   int LEVEL = 6;
 
-  /** That of the node's own loop. */
+  /** The network of the node's own loop. */
   LoopNetwork NONE =
       new LoopNetwork() {
         @Override

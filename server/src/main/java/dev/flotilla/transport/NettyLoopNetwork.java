@@ -130,7 +130,9 @@ final class NettyLoopNetwork implements LoopNetwork {
     nodeLoop.execute(() -> dialler.connect(node, dials ? this : null));
   }
 
-  /** Those that peers have dialled do not count, or a hot leader could not reach its followers. */
+  /**
+   * The links that peers have dialled do not count, or a hot leader could not reach its followers.
+   */
   private long dialledCount() {
     return links.stream().filter(link -> link.isDialled).count()
         + ways.values().stream().filter(way -> way.isDialling).count();

@@ -37,7 +37,7 @@ public interface Network extends Caller {
   interface Replies {
     void answer(long tag, MessageLite answer);
 
-    /** It may {@link Buffer#take} the answer, which waits in the account's share. */
+    /** This method may {@link Buffer#take} the answer, which waits in the account's share. */
     void answer(long tag, long account, Buffer answer);
 
     void fail(long tag, Failure failure);

@@ -39,10 +39,13 @@ final class Peer {
   /** Why the peer is taken to be down, or null if it is not. */
   private @Nullable String trouble;
 
-  /** It has been reached since it was last said to be gone. */
+  /** The peer has been reached since it was last said to be gone. */
   private boolean known;
 
-  /** Its kernel has stopped acknowledging one link's bytes, and has not been heard from since. */
+  /**
+   * The peer's kernel has stopped acknowledging one link's bytes, and has not been heard from
+   * since.
+   */
   private boolean isCutOff;
 
   private boolean isWatched;

@@ -27,7 +27,7 @@ final class QueryLink implements FrameSocket.Owner, Network.Replies {
   /** After this long with no traffic, this end makes no more calls on it. */
   private static final int RETIRE_TICKS = 200;
 
-  /** It is closed later, so that no call of the other end's is on its way then. */
+  /** A link is closed later, so that no call of the other end's is on its way then. */
   private static final int CLOSE_TICKS = 300;
 
   private static final long RAISE_SECONDS = 5;

@@ -53,7 +53,7 @@ final class QueryLinks {
     return others.getLast();
   }
 
-  /** It goes to a loop that has none to that peer yet, if there is one. */
+  /** The connection goes to a loop that has none to that peer yet, if there is one. */
   void onAccepted(Peer peer, FrameSocket connection) {
     NettyLoopNetwork network =
         others.isEmpty()

@@ -156,7 +156,7 @@ public final class Hours {
     return sum(hour -> scanFrom(snapshot, period.getAccount(), hour), period, total);
   }
 
-  /** The same, for any record of changes whose keys end with the hour. */
+  /** Sums usage, for any record of changes whose keys end with the hour. */
   public static Usage sum(LongFunction<View.Scan> hoursFrom, PeriodQuery period, Usage total) {
     Usage during = Usages.NONE;
     Usage atEnd = total;

@@ -29,7 +29,7 @@ public final class Throttle {
     NEW,
     IN_TRANSACTION,
 
-    /** It will be asked about again, and counts only then. */
+    /** The request will be asked about again, and counts only then. */
     SUPPOSED
   }
 

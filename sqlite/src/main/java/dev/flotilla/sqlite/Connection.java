@@ -319,7 +319,7 @@ public final class Connection implements AutoCloseable {
     return (int) api.limit.call(handle, Limit.VALUE_BYTES.code, -1);
   }
 
-  /** It does not undo an {@link #abandon} that came in between. */
+  /** This method does not undo an {@link #abandon} that came in between. */
   synchronized void replaceValueLimit(int expected, int bytes) {
     if (valueLimit() == expected) {
       api.limit.call(handle, Limit.VALUE_BYTES.code, bytes);
@@ -468,7 +468,10 @@ public final class Connection implements AutoCloseable {
     forgetSchema();
   }
 
-  /** The same for a write of an ordinary table, after which the loaded schema is kept. */
+  /**
+   * Like {@link #executeUnchecked}, for a write of an ordinary table, after which the loaded schema
+   * is kept.
+   */
   public void updateUnchecked(String sql) {
     History before = history();
     enter();

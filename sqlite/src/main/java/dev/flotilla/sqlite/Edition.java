@@ -5,7 +5,10 @@ package dev.flotilla.sqlite;
  * a result makes a new edition, which a database's {@code WriterVersion} records.
  */
 public enum Edition {
-  /** That of release 0.4.0, whose regular expressions confuse some cases and miss newer letters. */
+  /**
+   * The edition of release 0.4.0, whose regular expressions confuse some cases and miss newer
+   * letters.
+   */
   FIRST,
   SECOND;
 

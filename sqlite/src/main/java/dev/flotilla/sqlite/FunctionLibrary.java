@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
  * their hashes. Defining a function in vain does no harm.
  */
 public final class FunctionLibrary {
-  /** These list a connection's functions, so they mention all of them. */
+  /** These tables list a connection's functions, so they mention all of them. */
   private static final List<String> LISTINGS = List.of("function_list", "module_list");
 
   private static final int FILTER_BITS = 1 << 12;

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 /** The instruction of a program that a statement in {@code EXPLAIN} mode has as its current row. */
 public record Instruction(Statement row) {
-  /** It starts again from 0 in the program of each trigger and foreign key action. */
+  /** The address starts again from 0 in the program of each trigger and foreign key action. */
   public int address() {
     return (int) row.getLong(0);
   }

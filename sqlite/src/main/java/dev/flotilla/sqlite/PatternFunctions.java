@@ -93,7 +93,7 @@ final class PatternFunctions {
     setMayUseIndexes(false);
   }
 
-  /** It holds for the statements that SQLite compiles from now on. */
+  /** The setting holds for the statements that SQLite compiles from now on. */
   void setMayUseIndexes(boolean may) {
     for (long definition : definitions) {
       setFlag(definition, MAY_USE_INDEX, may);

@@ -30,7 +30,7 @@ public abstract sealed class SqlFunction permits AggregateFunction, ScalarFuncti
     return new SqliteException(ResultCode.ERROR, message, null);
   }
 
-  /** The same with {@code SQLITE_AUTH}. */
+  /** Like {@link #error}, with {@code SQLITE_AUTH}. */
   public static SqliteException refusal(String message) {
     return new SqliteException(ResultCode.AUTH, message, null);
   }

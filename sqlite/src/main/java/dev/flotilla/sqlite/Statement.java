@@ -41,7 +41,10 @@ public final class Statement implements AutoCloseable {
 
   private static final Type[] TYPES = Type.values();
 
-  /** It has no name in SQLite, where it takes the steps of each loop that is not a full scan. */
+  /**
+   * This counter has no name in SQLite, where it takes the steps of each loop that is not a full
+   * scan.
+   */
   private static final int STATUS_OTHER_STEP = 0;
 
   private static final int STATUS_FULLSCAN_STEP = 1;

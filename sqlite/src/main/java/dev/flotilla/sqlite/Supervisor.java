@@ -20,7 +20,7 @@ public interface Supervisor {
     return FunctionLibrary.EMPTY;
   }
 
-  /** It must not change while the database is locked. */
+  /** The edition must not change while the database is locked. */
   default Edition edition() {
     return Edition.NEWEST;
   }
@@ -66,7 +66,9 @@ public interface Supervisor {
   /** Called every so often while a statement compiles or runs. */
   void checkProgress();
 
-  /** The same, before work that may take this long, and that nothing can stop. */
+  /**
+   * Like {@link #checkProgress}, before work that may take this long, and that nothing can stop.
+   */
   default void beforeUncheckedWork(long nanos) {
     checkProgress();
   }

@@ -190,7 +190,7 @@ public final class AccountDeletions {
     return requireNonNull(map.accounts().account(account));
   }
 
-  /** It never fails, but says whether the change is known to have been made. */
+  /** The attempt never fails, but says whether the change is known to have been made. */
   private <A> CompletableFuture<Boolean> attempt(long account, Consumer<AdmittedCall<A>> decision) {
     return completedFuture(account)
         .thenCompose(_ -> admission.admit(account, Validity.UNLIMITED, decision))

@@ -67,7 +67,7 @@ public final class BirthClock {
     return agreed;
   }
 
-  /** It is done unless the clock has yet to be compared, at first or after a jump ahead. */
+  /** The future is done unless the clock has yet to be compared, at first or after a jump ahead. */
   CompletableFuture<Void> settling() {
     CommitTime now = agreed.now();
     return firstCheck.isDone() && !AgreedClock.agree(now.earliestMillis(), now.latestMillis())

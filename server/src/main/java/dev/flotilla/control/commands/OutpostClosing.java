@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
  */
 final class OutpostClosing {
 
-  /** It outlasts the leases. */
+  /** This timeout outlasts the leases. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final ShardClient shards;
@@ -25,7 +25,7 @@ final class OutpostClosing {
     return database.getConfiguration().hasReadRegions();
   }
 
-  /** It never fails, since no answer depends on it. */
+  /** The future never fails, since no answer depends on it. */
   CompletableFuture<Void> close(Database database) {
     return shards
         .call(

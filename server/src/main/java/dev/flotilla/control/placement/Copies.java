@@ -36,7 +36,10 @@ public record Copies(Placement placement, Map<String, Copy> byNode) {
     return !haveLeader() && proofOfNoLoss(observed).filter(NoLoss::isOnlyWay).isPresent();
   }
 
-  /** The same, if two voters that could elect a leader do not, and may not reach each other. */
+  /**
+   * Like {@link #needHealing}, if two voters that could elect a leader do not, and may not reach
+   * each other.
+   */
   public boolean needThirdVote(Stamp observed) {
     return !haveLeader()
         && withoutHungDisks().missing(Shards.holders(placement)).isEmpty()

@@ -28,7 +28,7 @@ public final class Inheritance {
   private final Supplier<List<Placement>> placements;
   private final Set<Integer> running = new HashSet<>();
 
-  /** Those of the last look. The sequencer has had a period for them. */
+  /** The overdue placements of the last look. The sequencer has had a period for them. */
   private List<Placement> overdue = List.of();
 
   public Inheritance(NodeContext context, Supplier<List<Placement>> placements) {

@@ -103,7 +103,7 @@ public final class Nodes {
     return isInService(known) ? Optional.of(known.getName() + advice) : Optional.empty();
   }
 
-  /** It does nothing if the operator has just called the drain off. */
+  /** This method does nothing if the operator has just called the drain off. */
   void finishDrain(String name) {
     NodeRecord known = record(name);
     if (known.getState() == State.DRAINING) {

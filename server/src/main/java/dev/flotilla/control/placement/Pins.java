@@ -30,7 +30,7 @@ public final class Pins {
 
   private final Epoch epoch;
 
-  /** It is read on first use, which most epochs never come to. */
+  /** What is pinned is read on first use, which most epochs never come to. */
   private @Nullable Pinned pinned;
 
   public Pins(Epoch epoch) {

@@ -39,7 +39,7 @@ public final class StoreWriter {
   /** An idle sequencer looks at the store this often, to find trouble before a create does. */
   private static final Duration PROBE_PERIOD = Duration.ofSeconds(1);
 
-  /** It bounds the tail of every routing replica. */
+  /** This limit bounds the tail of every routing replica. */
   private static final int MAX_UNPUBLISHED_ENTRIES = 4_000;
 
   private final Epoch epoch;

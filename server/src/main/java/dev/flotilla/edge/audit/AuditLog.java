@@ -100,7 +100,10 @@ public final class AuditLog {
         .exceptionally(_ -> null);
   }
 
-  /** It reads like the call that would have deleted the database, so the same filters find it. */
+  /**
+   * The record reads like the call that would have deleted the database, so the same filters find
+   * it.
+   */
   public void addExpiry(String organization, Database database, boolean isWithAccount) {
     add(
         AuditEntry.newBuilder()

@@ -130,7 +130,7 @@ final class Ring {
     return new Run(entries, from + entries.size(), from < inherited);
   }
 
-  /** It goes to the disk with the next sync. After a crash, the run is only sent again. */
+  /** The removal goes to the disk with the next sync. After a crash, the run is only sent again. */
   void remove(Run run) {
     sent = run.through();
     keepRecent(last - sent);

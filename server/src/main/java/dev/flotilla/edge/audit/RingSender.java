@@ -19,7 +19,7 @@ final class RingSender {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final Duration RETRY_PAUSE = Duration.ofMillis(250);
 
-  /** It keeps a backlog from taking up the loop, or the ledger's logs. */
+  /** This pause keeps a backlog from taking up the loop, or the ledger's logs. */
   private static final Duration BLOCK_PAUSE = Duration.ofMillis(50);
 
   private static final int ENTRIES_PER_TURN = 1_000;

@@ -34,7 +34,7 @@ public final class ChangeEvents extends EventStream {
     return event.isEmpty() ? "" : id() + event + "\n";
   }
 
-  /** Its id moves the client past the commits that were of no interest. */
+  /** The event's id moves the client past the commits that were of no interest. */
   @Override
   String keepAlive() {
     return KEEP_ALIVE + id() + "\n";

@@ -69,7 +69,7 @@ public final class CommitListener {
     return failure != null || !backlog.equals(NOTHING) || isBehind();
   }
 
-  /** It may be called again. */
+  /** This method may be called again. */
   public void close() {
     closed.complete(null);
   }

@@ -27,7 +27,7 @@ public final class CountEvents extends EventStream {
       };
     }
 
-    /** Its name in the API. */
+    /** The event's name in the API. */
     @Override
     public String toString() {
       return Ascii.toLowerCase(name());

@@ -53,7 +53,7 @@ public final class EventIds {
         + hex.toHexDigits(hidden.getCheck());
   }
 
-  /** It undoes itself. */
+  /** The masking undoes itself. */
   private ContentId masked(long nonce, long version, long check) {
     ByteBuffer mask = ByteBuffer.wrap(masks.hashLong(nonce).asBytes());
     return ContentId.newBuilder()

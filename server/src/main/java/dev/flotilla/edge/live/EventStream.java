@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 public abstract class EventStream implements Pieces {
   public static final String CONTENT_TYPE = "text/event-stream";
 
-  /** It has a browser come back in a second, where it would wait for three or more. */
+  /** This field has a browser come back in a second, where it would wait for three or more. */
   static final String RETRY = "retry: 1000\n";
 
   static final String KEEP_ALIVE = ": keep-alive\n";

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The databases that an edge's clients listen to. Use it on the node's loop only. */
 public final class Subscriptions {
-  /** It outlasts a failover. */
+  /** This timeout outlasts a failover. */
   private static final Duration CALL_TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;

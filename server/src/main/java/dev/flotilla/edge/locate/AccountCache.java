@@ -117,7 +117,10 @@ public final class AccountCache {
     return !blind && ageNanos < USABLE.toNanos() ? completedFuture(null) : known.refresh;
   }
 
-  /** It does not fail. If no replica is current, what is known stands until the next refresh. */
+  /**
+   * The future does not fail. If no replica is current, what is known stands until the next
+   * refresh.
+   */
   private CompletableFuture<Void> refresh(long account, KnownAccount known) {
     long askedNanos = loop.nanoTime();
     return ask(account, known)

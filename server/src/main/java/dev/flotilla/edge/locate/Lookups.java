@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
 final class Lookups {
   enum Kind {
     MAP,
-    /** It ends as soon as the name has a route that has not been tried. */
+    /** The wait ends as soon as the name has a route that has not been tried. */
     ROUND,
     WHOLE_ROUND
   }

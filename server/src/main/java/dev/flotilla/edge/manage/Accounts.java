@@ -63,7 +63,7 @@ public final class Accounts {
     return sequencer.call(ControlCalls.UPDATE_ACCOUNT, change, deadline);
   }
 
-  /** Its tokens fail here at once, and on other edges within a few seconds. */
+  /** The account's tokens fail here at once, and on other edges within a few seconds. */
   public CompletableFuture<Account> delete(Claims.Api account, boolean force, Deadline deadline) {
     DeleteAccount request =
         DeleteAccount.newBuilder().setAccount(account.account()).setForce(force).build();

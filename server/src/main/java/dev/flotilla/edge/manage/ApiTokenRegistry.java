@@ -123,7 +123,7 @@ public final class ApiTokenRegistry {
     return minter.powers().equals(Powers.FULL) ? terms : terms.setMintedBy(minter.serial());
   }
 
-  /** It holds here at once, and on other edges within a few seconds. */
+  /** The revocation holds here at once, and on other edges within a few seconds. */
   public CompletableFuture<?> revoke(Claims.Api account, String name, Deadline deadline) {
     ApiTokenName.Builder request = request(account, name);
     if (!account.powers().allowsAll()) {

@@ -130,7 +130,7 @@ public final class Bills {
                     Comparators.greatest(limit, comparingLong(SlowStatement::getLongestNanos))));
   }
 
-  /** It fails if any shard does, since a part of a bill would pass for the whole. */
+  /** The future fails if any shard does, since a part of a bill would pass for the whole. */
   private <A> CompletableFuture<List<A>> askShards(
       PeriodQuery period, Set<Integer> alsoAsked, Function<Integer, CompletableFuture<A>> ask) {
     return reads

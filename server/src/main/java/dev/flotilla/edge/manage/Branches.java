@@ -81,7 +81,7 @@ final class Branches {
     private final Deadline deadline;
     private final CompletableFuture<Snapshot> snapshot;
 
-    /** It adds the group of the source to {@code create}, once it has found the source. */
+    /** A branch adds the group of the source to {@code create}, once it has found the source. */
     Branch(
         Claims.Api account,
         CreateDatabase.Builder create,

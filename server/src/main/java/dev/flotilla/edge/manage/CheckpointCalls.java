@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** A database's checkpoints. Its own shard keeps them, so no call needs the central region. */
 public final class CheckpointCalls {
-  /** It covers an election. */
+  /** This timeout covers an election. */
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private final NodeContext context;
@@ -50,7 +50,9 @@ public final class CheckpointCalls {
             reads.fromShard(route.getShard(), CopyCalls.CHECKPOINTS, call(account, route).build()));
   }
 
-  /** It goes by the id, so a call that arrives late deletes no later checkpoint of the name. */
+  /**
+   * The delete goes by the id, so a call that arrives late deletes no later checkpoint of the name.
+   */
   public CompletableFuture<?> delete(
       Claims.Api account, String database, String name, Deadline deadline) {
     checkName(name);

@@ -316,7 +316,9 @@ public final class Fleet {
         .thenCompose(stored -> context.offload(() -> reports.status(shards, stored)));
   }
 
-  /** It looks twice, since an override and the election after it can outlast one search. */
+  /**
+   * This method looks twice, since an override and the election after it can outlast one search.
+   */
   private CompletableFuture<?> awaitLeader(int shard, int era) {
     Follow nothing = Follow.newBuilder().setShard(shard).setEra(era).build();
     return reads

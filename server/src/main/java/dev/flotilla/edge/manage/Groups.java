@@ -64,7 +64,7 @@ public final class Groups {
         deadline);
   }
 
-  /** Those in which the caller can have databases. */
+  /** The groups in which the caller can have databases. */
   public CompletableFuture<List<Group>> list(Claims.Api account) {
     AccountQuery query =
         AccountQuery.newBuilder().setId(account.account()).setAfterRound(true).build();

@@ -122,7 +122,10 @@ public final class Management {
     quotas.checkNotSuspended(account.account());
   }
 
-  /** The same, but an edge that has just started or been paused first asks the ledger. */
+  /**
+   * Like {@link #checkNotSuspended}, but an edge that has just started or been paused first asks
+   * the ledger.
+   */
   public CompletableFuture<Void> checkNotSuspendedNow(Claims.Api account) {
     return quotas
         .isOverLimitNow(account.account(), account.ledgerShard())

@@ -44,7 +44,7 @@ public record NewDatabase(
       this(name, at, Optional.empty(), /* schemaOnly= */ false);
     }
 
-    /** It lacks the route. */
+    /** The request lacks the route. */
     TakeSnapshot.Builder request(Grant grant) {
       TakeSnapshot.Builder take =
           TakeSnapshot.newBuilder()

@@ -51,7 +51,9 @@ public final class WaitTally {
     add(tenant, /* waiting= */ 0, /* answered= */ 1, waitNanos / 1e6, waitNanos / 1e6);
   }
 
-  /** It keeps only the databases with the most queries, and those with the longest waits. */
+  /**
+   * The summary keeps only the databases with the most queries, and those with the longest waits.
+   */
   public Waits summary() {
     Stream<DatabaseWaits.Builder> listed =
         Stream.of(

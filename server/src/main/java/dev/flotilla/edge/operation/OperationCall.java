@@ -90,7 +90,7 @@ public final class OperationCall {
             : withKey(caller, fingerprint(caller.idempotencyKey()));
   }
 
-  /** It fails with an {@link OperationFailure}, or with an ordinary failure. */
+  /** The future fails with an {@link OperationFailure}, or with an ordinary failure. */
   public CompletableFuture<Done> run() {
     PreparedOperation cached = cache.get(databaseId, name);
     if (cached == null) {

@@ -165,7 +165,7 @@ final class PreparedOperation {
     return parameters;
   }
 
-  /** It runs only if the step before it has succeeded, and the transaction is still open. */
+  /** The step runs only if the step before it has succeeded, and the transaction is still open. */
   private static Step.Builder step(int index) {
     Condition.Builder condition = Condition.newBuilder();
     condition

@@ -69,7 +69,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
     underWay.put(number, delivery);
   }
 
-  /** The same for one that this node's host has, whose time no network keeps. */
+  /** Like {@link #add}, for one that this node's host has, whose time no network keeps. */
   void addOwn(long number, Delivery delivery) {
     add(number, delivery);
     sweepLater();

@@ -52,7 +52,7 @@ final class Delivery extends SentQuery {
     /** Why its token is no longer good, or null. */
     @Nullable Failure revocation();
 
-    /** It may be called from within the host. See {@link QueryCall#succeed}. */
+    /** This method may be called from within the host. See {@link QueryCall#succeed}. */
     void onDelivered(String servedBy, Buffer answer);
 
     void onUndelivered(Failure failure);
@@ -204,7 +204,9 @@ final class Delivery extends SentQuery {
     attempt = deliveries.nextNumber();
   }
 
-  /** It may have waited in line, for its route or for a leader. False if that has ended it. */
+  /**
+   * The query may have waited in line, for its route or for a leader. False if that has ended it.
+   */
   private boolean getReady(String member, long leftNanos) {
     if (!sender.isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
       // A repeat with the same key may still want the stream.
@@ -340,7 +342,10 @@ final class Delivery extends SentQuery {
     return fields.next(Answer.BATON_FIELD_NUMBER) && BatonFlags.in(fields.string()).holdsLock();
   }
 
-  /** It goes on in a task, because that may call the host, which may be what has called this. */
+  /**
+   * The delivery goes on in a task, because that may call the host, which may be what has called
+   * this.
+   */
   @Override
   public void fail(Failure failure) {
     Outlet from = takeOutlet();

@@ -38,7 +38,10 @@ public final class Fingerprints {
         : key;
   }
 
-  /** It leaves out the order of named arguments, {@code want_rows}, and a {@code close}. */
+  /**
+   * The fingerprint leaves out the order of named arguments, {@code want_rows}, and a {@code
+   * close}.
+   */
   static String of(String key, Buffer requests) {
     if (key.startsWith(WHOLE)) {
       return key.substring(WHOLE.length());

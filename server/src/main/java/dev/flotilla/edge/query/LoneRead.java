@@ -100,7 +100,9 @@ final class LoneRead extends SentQuery {
     otherwise = next;
   }
 
-  /** It waits in the line by which its edge admits queries, or that would never refuse one. */
+  /**
+   * The read waits in the line by which its edge admits queries, or that would never refuse one.
+   */
   @Override
   public Tenant tenant() {
     return sender.tenant();

@@ -73,7 +73,7 @@ public final class Queries {
           .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()))
           .build();
 
-  /** It outlasts a failover. */
+  /** This timeout outlasts a failover. */
   private static final Duration RECHECK_TIMEOUT = Duration.ofSeconds(30);
 
   public final Deliveries deliveries;

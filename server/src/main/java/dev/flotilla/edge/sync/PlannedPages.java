@@ -22,7 +22,7 @@ public abstract class PlannedPages implements Pieces {
     this.pages = pages;
   }
 
-  /** It may change the page. */
+  /** This method may change the page. */
   abstract void encode(int number, byte[] page, boolean isLast, Buffer out);
 
   @Override

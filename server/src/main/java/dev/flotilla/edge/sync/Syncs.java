@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * only.
  */
 public final class Syncs {
-  /** It outlasts a failover, and a look through a large database. */
+  /** This timeout outlasts a failover, and a look through a large database. */
   private static final Duration PLAN_TIMEOUT = Duration.ofSeconds(30);
 
   private final Edge edge;

@@ -71,7 +71,7 @@ public final class Snapshots implements LeaderFeature {
     long lastNanos;
     boolean wasRead;
 
-    /** Of the last read, or else of when the revision was first taken. */
+    /** The time of the last read, or else of when the revision was first taken. */
     long readNanos;
 
     /** How many readers took the revision in this term, and have not said that they are done. */

@@ -43,7 +43,7 @@ public final class Uploads implements LeaderFeature {
     long lastPartNanos;
     int partsUnderWay;
 
-    /** It takes no more parts, and ends once those under way have. */
+    /** The upload takes no more parts, and ends once those under way have. */
     boolean isOver;
 
     Upload(long id, FileWriter file) {

@@ -63,7 +63,7 @@ public final class Quarantine {
     refuseIfHeld("database", id);
   }
 
-  /** The same for the reduces of a job. */
+  /** Like {@link #check}, for the reduces of a job. */
   public void checkJob(String id) {
     refuseIfHeld("job", id);
   }

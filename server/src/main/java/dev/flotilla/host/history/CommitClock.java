@@ -33,7 +33,7 @@ public final class CommitClock implements DateLog.Clock {
   private final AgreedClock agreed;
   private final OutsideClocks outside;
 
-  /** Of the sequencer's wall clock over this host's monotonic one, at the last poll. */
+  /** The lead of the sequencer's wall clock over this host's monotonic one, at the last poll. */
   private @Nullable Long sequencersLeadMillis;
 
   public CommitClock(NodeContext context) {
@@ -62,7 +62,8 @@ public final class CommitClock implements DateLog.Clock {
   }
 
   /**
-   * For one who cannot keep a doubt. Where the members leave one, the sequencer's clock decides.
+   * One best estimate, for callers that cannot store a range. Where the members leave one, the
+   * sequencer's clock decides.
    */
   public CommitTime likeliest() {
     CommitTime span = agreed.now();
@@ -109,7 +110,7 @@ public final class CommitClock implements DateLog.Clock {
     return agreed.isChecked();
   }
 
-  /** It leaves the clock unchecked if too few of the members answer. */
+  /** This method leaves the clock unchecked if too few of the members answer. */
   public CompletableFuture<Void> check(List<String> members) {
     return agreed.check(members);
   }
@@ -121,7 +122,10 @@ public final class CommitClock implements DateLog.Clock {
     }
   }
 
-  /** It goes to the disk with the next sync. An older one only rules out fewer clocks. */
+  /**
+   * The clock's state goes to the disk with the next sync. An older one only rules out fewer
+   * clocks.
+   */
   private void save() {
     byte[] millis = Longs.toByteArray(agreed.reachedMillis());
     context.store().write(new Batch().put(Space.STORE, KEY, millis));

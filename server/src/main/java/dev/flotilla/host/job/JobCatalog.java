@@ -47,7 +47,10 @@ record JobCatalog(RoutingClient routing) {
                 .thenCompose(_ -> walk.logged));
   }
 
-  /** Their ids. A group that is made just after this therefore counts as pinned, which is safe. */
+  /**
+   * The groups' ids. A group that is made just after this therefore counts as pinned, which is
+   * safe.
+   */
   private CompletableFuture<List<String>> unpinnedGroups(long account) {
     AccountQuery query = AccountQuery.newBuilder().setId(account).setAfterRound(true).build();
     return ask(RoutingCalls.ACCOUNT, query)

@@ -131,7 +131,7 @@ final class JobPipeline {
     return done.build();
   }
 
-  /** It spares the loop the parsing of every step's result. */
+  /** This check spares the loop the parsing of every step's result. */
   private static boolean hasNoError(Buffer answer) {
     WireReader at = new WireReader().open(answer);
     for (int field : PATH_TO_BATCH) {

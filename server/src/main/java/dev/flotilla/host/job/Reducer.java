@@ -45,10 +45,12 @@ public final class Reducer {
   private final TurnRunners workers;
   private final LongSupplier contentIds;
 
-  /** Those whose reduce has not been answered. */
+  /** The accounts whose reduce has not been answered. */
   private final Set<Long> accounts = new HashSet<>();
 
-  /** Those that have a worker. One that cannot be interrupted holds up its own account alone. */
+  /**
+   * The accounts that have a worker. One that cannot be interrupted holds up its own account alone.
+   */
   private final Set<Long> working = new HashSet<>();
 
   public Reducer(

@@ -49,7 +49,7 @@ final class TargetLookup {
     }
   }
 
-  /** It throws if this shard cannot tell now, or no longer has the database. */
+  /** This method throws if this shard cannot tell now, or no longer has the database. */
   static ObjectRecord recordOf(ShardLeader leader, Route route) {
     leader.checkLeading();
     if (leader.objects().isBehind(route.getSequence())) {

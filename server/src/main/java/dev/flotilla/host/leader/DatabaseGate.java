@@ -63,7 +63,7 @@ public final class DatabaseGate implements LeaderFeature {
     }
   }
 
-  /** It outlasts an election on either shard. */
+  /** This wait outlasts an election on either shard. */
   private static final Duration MOVE_PATIENCE = Duration.ofSeconds(3);
 
   /** A query gives up when it has this long left, or by the next tick, which comes in a second. */

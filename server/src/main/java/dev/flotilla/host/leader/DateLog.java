@@ -45,7 +45,9 @@ public final class DateLog implements LeaderFeature {
   /** The last anchor in the log, which may not be applied yet. */
   private DateAnchor last;
 
-  /** Those of earlier terms. Nobody is left to withdraw an open one, so it can only be closed. */
+  /**
+   * The doubts of earlier terms. Nobody is left to withdraw an open one, so it can only be closed.
+   */
   private ClockDoubts earlierDoubts;
 
   /** The last in the log, which may not be applied yet. */

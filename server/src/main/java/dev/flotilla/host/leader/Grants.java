@@ -29,7 +29,10 @@ public final class Grants {
     }
   }
 
-  /** It denies the database, so that the caller cannot tell it from one that does not exist. */
+  /**
+   * The refusal denies the database, so that the caller cannot tell it from one that does not
+   * exist.
+   */
   public static void checkReach(Reach reach, Database database) {
     if (!Reaches.covers(reach, database)) {
       throw Code.NOT_FOUND.because("there is no database named " + database.getName());

@@ -86,7 +86,7 @@ public final class ShardLeader {
     return replica().shard();
   }
 
-  /** It outlives the term, so log through {@link #propose} and {@link #replicate}. */
+  /** The replica outlives the term, so log through {@link #propose} and {@link #replicate}. */
   public Replica replica() {
     return shard.replica();
   }

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public final class WholeCopy {
   private WholeCopy() {}
 
-  /** They are packed as they are taken, and the last one has the handover. */
+  /** The parcels are packed as they are taken, and the last one has the handover. */
   public static Stream<Parcel> of(View store, ShardState state, ObjectRecord record) {
     ObjectRecord frozen =
         record.toBuilder().setDeparture(Departure.newBuilder().setStage(Stage.FROZEN)).build();

@@ -71,7 +71,7 @@ public final class Leadership {
   public final ShardLeader leader;
   public final HotDatabases hot;
 
-  /** They tick, hear of each change, and stop in this order. */
+  /** The features tick, hear of each change, and stop in this order. */
   public final List<LeaderFeature> features;
 
   private final CommitObserver[] commitObservers;
@@ -269,7 +269,7 @@ public final class Leadership {
     }
   }
 
-  /** The same for a lone read, which a copy or an outpost could have served. */
+  /** Like {@link #countQuery}, for a lone read, which a copy or an outpost could have served. */
   void countRead(Database database, String edge, boolean isBacklogged) {
     if (!farReads.onRead(database, edge)) {
       load.origins.onQueries(database.getRoute().getSequence(), edge, 1);

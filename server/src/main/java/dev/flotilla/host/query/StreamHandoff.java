@@ -185,7 +185,10 @@ public final class StreamHandoff implements LeaderFeature {
     }
   }
 
-  /** Its transactions get their time too, or their requests could be in the way one by one. */
+  /**
+   * The database's transactions get their time too, or their requests could be in the way one by
+   * one.
+   */
   private SlowDatabase holdSlow(long sequence, long nowNanos) {
     Hold hold = leader.gate().hold(sequence, Reason.HAND_OVER);
     hold.endTransactionsWhen(() -> context.loop().nanoTime() - nowNanos > PATIENCE.toNanos());

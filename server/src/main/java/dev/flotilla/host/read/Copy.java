@@ -70,7 +70,7 @@ abstract sealed class Copy implements ReadSource, ReadBarrier permits ReadCopy, 
     return view;
   }
 
-  /** Of its shard. They may be out of date. */
+  /** The members of its shard. They may be out of date. */
   final List<String> members() {
     return members;
   }

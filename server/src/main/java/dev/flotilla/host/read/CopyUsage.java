@@ -28,7 +28,7 @@ import java.util.concurrent.CompletableFuture;
 final class CopyUsage {
   private static final int MAX_SLOW = 32;
 
-  /** It outlasts an election. */
+  /** This timeout outlasts an election. */
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   /** For any thread. */
@@ -54,7 +54,7 @@ final class CopyUsage {
             ReadReport.Slow.newBuilder().setSql(sql).setNanos(nanos).setRowsRead(rowsRead).build());
   }
 
-  /** It never fails. */
+  /** The future never fails. */
   CompletableFuture<?> report() {
     Served served = activity.take();
     if (served.isNone() && arrived.isEmpty()) {

@@ -38,7 +38,7 @@ final class CopyView implements DatabaseView {
   private final CopyUsage usage;
   private final List<String> members;
 
-  /** It takes the pages as they are now, so call it on the loop. */
+  /** The view takes the pages as they are now, so call it on the loop. */
   CopyView(CopyPages pages, Content content, CopyUsage usage, List<String> members) {
     this.update = pages.update();
     this.tree = pages.tree();

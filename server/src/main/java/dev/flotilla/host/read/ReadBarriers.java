@@ -22,7 +22,7 @@ final class ReadBarriers {
     /** What it may run on, once it has passed. */
     ReadSource source = ReadSource.NONE;
 
-    /** It has run on a worker, and passes a second time. So it is not counted again. */
+    /** The read has run on a worker, and passes a second time. So it is not counted again. */
     boolean hasRun;
 
     Read(QueryCall call) {

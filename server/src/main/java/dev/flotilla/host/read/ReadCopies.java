@@ -38,7 +38,7 @@ final class ReadCopies {
 
   private static final Duration REPORT_PERIOD = Duration.ofMillis(100);
 
-  /** It outlasts the reads that were confirmed last, so that they are billed. */
+  /** This time outlasts the reads that were confirmed last, so that they are billed. */
   private static final long MAX_IDLE_NANOS = Duration.ofSeconds(6).toNanos();
 
   private final Copy.Node node;
@@ -149,7 +149,7 @@ final class ReadCopies {
     return copy;
   }
 
-  /** It never fails. */
+  /** The future never fails. */
   CompletableFuture<Void> report() {
     return Futures.all(copies.values().stream().map(Copy::report).toList());
   }

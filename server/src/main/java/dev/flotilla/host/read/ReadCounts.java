@@ -12,7 +12,7 @@ import java.util.List;
  * databases' homes and copies. No read waits for that. It belongs to that loop.
  */
 final class ReadCounts {
-  /** It is short beside the time in which a leader notices a surge. */
+  /** This delay is short beside the time in which a leader notices a surge. */
   private static final Duration DELAY = Duration.ofMillis(4);
 
   private record Arrival(Database database, String edge, boolean isBacklogged) {}

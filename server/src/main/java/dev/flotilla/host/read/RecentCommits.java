@@ -14,7 +14,7 @@ final class RecentCommits {
   /** A copy that is further behind starts over. */
   private static final int MAX_BYTES = 2 << 20;
 
-  /** Their versions have no gap, and end with {@link #lastVersion}. */
+  /** The commits' versions have no gap, and end with {@link #lastVersion}. */
   private final Deque<ByteString> commits = new ArrayDeque<>();
 
   private long lastVersion;

@@ -38,7 +38,7 @@ final class SnapshotSession implements Backing {
     ANSWERED,
     NEEDS_WORKER,
 
-    /** It has missed a page, wants to write, or leaves something on its stream. */
+    /** The read has missed a page, wants to write, or leaves something on its stream. */
     NEEDS_LEADER
   }
 

@@ -17,7 +17,7 @@ public final class LeaseWait {
 
   private static final Duration RETRY = Duration.ofMillis(100);
 
-  /** It counts the outposts whose leases were waited out. */
+  /** This metric counts the outposts whose leases were waited out. */
   static final String DROPPED = "flotilla.reads.outposts.dropped";
 
   private LeaseWait() {}

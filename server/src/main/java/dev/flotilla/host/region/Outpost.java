@@ -36,11 +36,13 @@ final class Outpost {
     void onProgress();
   }
 
-  /** It goes through them in this order, and may leave any out but the last. */
+  /** An outpost goes through these states in this order, and may leave any out but the last. */
   private enum State {
     /** No host has had a lease, so nothing waits for it. Two hosts must answer. */
     CALLING,
-    /** Its record is on the way through the log, so that later leaders will know of it. */
+    /**
+     * The outpost's record is on the way through the log, so that later leaders will know of it.
+     */
     RECORDING,
     /** Each commit waits until all hosts but one have heard of it. */
     SERVING,
@@ -63,7 +65,7 @@ final class Outpost {
     boolean hasFailed;
     boolean hasWithdrawn;
 
-    /** Its last answer. */
+    /** The host's last answer. */
     Moment clock = Moment.getDefaultInstance();
 
     Moment leaseStart = Moment.getDefaultInstance();

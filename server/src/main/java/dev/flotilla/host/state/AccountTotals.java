@@ -28,7 +28,7 @@ public final class AccountTotals {
     long historyBytes;
     long databases;
 
-    /** It has changed since the leader last gave it to the meter. */
+    /** The total has changed since the leader last gave it to the meter. */
     public boolean unreported;
 
     private final long account;
@@ -137,7 +137,7 @@ public final class AccountTotals {
     batch.delete(STATE, key(account));
   }
 
-  /** It may give an account twice. The later version counts. */
+  /** This method may give an account twice. The later version counts. */
   public void forEach(Consumer<Total> action) {
     try (View.Scan scan = store.scanPrefix(STATE, Shard.key(shard, 't').bytes())) {
       while (scan.next()) {

@@ -68,7 +68,7 @@ public final class FoldSearch {
     return left;
   }
 
-  /** It reads the store, so call it off the loop. */
+  /** A step reads the store, so call it off the loop. */
   public Fold step() {
     Fold.Builder fold = Fold.newBuilder();
     int folded = 0;

@@ -69,7 +69,9 @@ public final class ObjectRecords {
     return shard;
   }
 
-  /** It keeps nothing in memory, so that upkeep does not crowd out the databases in use. */
+  /**
+   * This look-up keeps nothing in memory, so that upkeep does not crowd out the databases in use.
+   */
   public Optional<ObjectRecord> get(long sequence) {
     ObjectState object = cache.peek(sequence);
     return object == null ? stored.get(sequence) : Optional.of(object.toRecord());

@@ -39,7 +39,7 @@ public final class StaySweep {
     return over;
   }
 
-  /** It reads the store, so call it off the loop. */
+  /** A step reads the store, so call it off the loop. */
   public Garbage step() {
     Garbage.Builder garbage = Garbage.newBuilder();
     try (View.Scan scan = store.scan(STATE, next, Key.after(Shard.key(shard, tag).bytes()))) {

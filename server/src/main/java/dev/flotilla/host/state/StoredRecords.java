@@ -33,7 +33,10 @@ public record StoredRecords(View view, int shard) {
     return Shard.key(shard, 'n').int64(account).text(name).bytes();
   }
 
-  /** Of the account's database of that name, or with an empty name of all its databases. */
+  /**
+   * The sequence numbers of the account's database of that name, or with an empty name of all its
+   * databases.
+   */
   List<Long> sequences(long account, String name) {
     byte[] first = nameKey(shard, account, name);
     List<Long> sequences = new ArrayList<>();

@@ -31,7 +31,7 @@ public final class SyncSteps {
 
   private static final int STEPS_IN_SLOT = 32;
 
-  /** They must fit in a move's last parcel. */
+  /** The steps must fit in a move's last parcel. */
   private static final int MAX_MOVED_STEPS = 4_096;
 
   private final View store;

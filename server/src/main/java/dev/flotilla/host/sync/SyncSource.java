@@ -44,7 +44,9 @@ final class SyncSource {
     return toKept(base, latest());
   }
 
-  /** It leads to the latest content in place of a {@code target} that is no longer kept. */
+  /**
+   * The difference leads to the latest content in place of a {@code target} that is no longer kept.
+   */
   CompletableFuture<Difference> toKept(ContentId base, ContentId target) {
     AtomicReference<Revision> chosen = new AtomicReference<>(differ.head());
     return leader.readPages(

@@ -12,7 +12,7 @@ import java.time.Duration;
  * replica has written, so each that we know may sync once after each commit, whatever the limits.
  */
 final class SyncsAfterCommits {
-  /** It outlasts a failover, and the client's tries. */
+  /** This wait outlasts a failover, and the client's tries. */
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
   private static final int CALLS_IN_SYNC = 5;

@@ -142,7 +142,10 @@ public final class Billing implements LeaderFeature {
     return reads.unflushed(sequence);
   }
 
-  /** Its reads then share the delete's round of the log, and need none of their own after it. */
+  /**
+   * The database's reads then share the delete's round of the log, and need none of their own after
+   * it.
+   */
   public void beforeDelete(Database database) {
     gatherActivity();
     reads.flush(database);

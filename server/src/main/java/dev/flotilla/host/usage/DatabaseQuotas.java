@@ -27,7 +27,7 @@ public final class DatabaseQuotas implements LeaderFeature {
   private final ShardLeader leader;
   private final ReadTally unlogged;
 
-  /** Those with limits whose counts have yet to be proposed, by sequence number. */
+  /** The databases with limits whose counts have yet to be proposed, by sequence number. */
   private final Map<Long, Database> used = new LinkedHashMap<>();
 
   DatabaseQuotas(ShardLeader leader, ReadTally unlogged) {

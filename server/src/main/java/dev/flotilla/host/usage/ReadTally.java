@@ -87,7 +87,7 @@ final class ReadTally {
     return one;
   }
 
-  /** It empties both maps. */
+  /** This method empties both maps. */
   private void log(Map<Payer, Served> ofAccounts, Map<Long, Served> ofDatabases) {
     if (ofAccounts.isEmpty() && ofDatabases.isEmpty()) {
       return;

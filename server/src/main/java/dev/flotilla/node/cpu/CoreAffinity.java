@@ -21,7 +21,7 @@ record CoreAffinity(int threadId) {
   private static final MethodHandle GET = Libc.function("sched_getaffinity", WITH_MASK);
   private static final MethodHandle SET = Libc.function("sched_setaffinity", WITH_MASK);
 
-  /** That of the first thread, which stands for all threads but the loops. */
+  /** The affinity of the first thread, which stands for all threads but the loops. */
   static CoreAffinity ofProcess() {
     return new CoreAffinity((int) ProcessHandle.current().pid());
   }
@@ -39,7 +39,7 @@ record CoreAffinity(int threadId) {
     }
   }
 
-  /** It does nothing if the thread has ended, or may not have any of these cores. */
+  /** This method does nothing if the thread has ended, or may not have any of these cores. */
   void set(BitSet cores) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment mask = arena.allocateFrom(JAVA_LONG, cores.toLongArray());

@@ -100,7 +100,7 @@ public final class CpuShare {
     return (double) punctual / NAPS_PER_READING;
   }
 
-  /** It is empty while no descriptor is free. */
+  /** The result is empty while no descriptor is free. */
   private static Optional<Times> read() {
     try {
       List<String> counters = Files.readAllLines(COUNTERS);

@@ -27,7 +27,7 @@ public final class HeapPrimer {
 
   private static final Duration REST = Duration.ofSeconds(1);
 
-  /** It changes no byte, and fails where nothing is mapped or Linux is older than 5.14. */
+  /** This advice changes no byte, and fails where nothing is mapped or Linux is older than 5.14. */
   private static final int MADV_POPULATE_WRITE = 23;
 
   private static final MethodHandle ADVISE =

@@ -45,7 +45,7 @@ public final class Niceness {
   private final int threadId;
   private int level;
 
-  /** Of the calling thread. */
+  /** The niceness of the calling thread. */
   Niceness() {
     this(Libc.threadId());
   }

@@ -90,8 +90,8 @@ final class TimeSlicer implements TurnRunners.Pace {
   }
 
   /**
-   * Those that wait look again when they wake. The first to pass then runs up a new debt, so an
-   * account's large answers are built one after another, and do not all hold memory at once.
+   * The queries that wait look again when they wake. The first to pass then runs up a new debt, so
+   * an account's large answers are built one after another, and do not all hold memory at once.
    */
   @Override
   public boolean takeRation(long answerBytes) {

@@ -32,7 +32,9 @@ public final class Curtain {
   private enum Phase {
     ASKING,
     REHEARSING,
-    /** It has its clients, but the next node to stop would give it too many shards at once. */
+    /**
+     * The host has its clients, but the next node to stop would give it too many shards at once.
+     */
     TAKING_SHARDS,
     OPEN
   }

@@ -30,7 +30,7 @@ public final class RehearsalCalls {
   private static final int TIMEOUT_MILLIS = 40_000;
   private static final Duration RETRY_PAUSE = Duration.ofMillis(100);
 
-  /** They outlast a new fleet's start on a starved core. */
+  /** These tries outlast a new fleet's start on a starved core. */
   private static final int MAX_TRIES = 600;
 
   final String adminToken;

@@ -94,7 +94,7 @@ final class PageRing {
     return find(owner, number, Long.MAX_VALUE) != MISSING;
   }
 
-  /** It may remove another page in its place, if that has the same hash. */
+  /** This method may remove another page in its place, if that has the same hash. */
   synchronized void remove(long owner, int number) {
     int slot = index.find(PageIndex.hash(owner, number));
     if (slot != MISSING) {

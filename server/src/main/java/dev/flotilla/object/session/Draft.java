@@ -23,10 +23,10 @@ import org.slf4j.LoggerFactory;
 public final class Draft {
   /** Why a call that has passed a client loop has no draft. */
   public enum Skipped {
-    /** It looks like a write, and another was ahead of it. */
+    /** The pipeline looks like a write, and another was ahead of it. */
     CONTENDED,
 
-    /** It would keep its SQLite connection, so it could not be dropped just anywhere. */
+    /** The pipeline would keep its SQLite connection, so it could not be dropped just anywhere. */
     LEAVES_TRANSACTION
   }
 

@@ -21,7 +21,7 @@ final class HeapFiles implements Scratch.Disk {
     return new HeapFile();
   }
 
-  /** It grows by blocks, since doubling one array would take three times its size. */
+  /** The file grows by blocks, since doubling one array would take three times its size. */
   private final class HeapFile implements VfsFile {
     private final List<MemorySegment> blocks = new ArrayList<>();
     private long size;

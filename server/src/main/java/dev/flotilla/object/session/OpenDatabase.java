@@ -28,13 +28,14 @@ public final class OpenDatabase implements SqlThread.Subject {
   public final Activity activity;
 
   /**
-   * It has been queried since the clock's hand last passed. A lost update only puts it to sleep.
+   * The database has been queried since the clock's hand last passed. A lost update only puts it to
+   * sleep.
    */
   public boolean used = true;
 
   /**
-   * Its size, as the {@link dev.flotilla.object.cache.CacheBalance} knows it. It belongs to the
-   * loop.
+   * The database's size, as the {@link dev.flotilla.object.cache.CacheBalance} knows it. It belongs
+   * to the loop.
    */
   public int countedPages;
 

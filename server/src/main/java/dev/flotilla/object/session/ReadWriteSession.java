@@ -72,7 +72,8 @@ public final class ReadWriteSession implements Backing {
   private final PageLoader loader = new PageLoader();
   private OpenDatabase database;
 
-  // The running request's. Its key is kept until a commit has it.
+  // These belong to the running request. Its key is kept until a commit has it, and its job is null
+  // if a client sent it.
   private @Nullable WriteKey writeKey;
   private @Nullable JobVisit job;
   private @Nullable Failure refusalOfWrites;

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 public final class CommitBuilder {
   /** The pages of the version that a commit follows, as the store keeps them. */
   public interface Before {
-    /** Its bytes may be {@code scratch}. */
+    /** The page's bytes may be {@code scratch}. */
     Page page(int number, byte[] scratch);
   }
 
@@ -74,7 +74,7 @@ public final class CommitBuilder {
     this.before = before;
   }
 
-  /** It keeps the arrays or the file of {@code written}, and changes page 1's array. */
+  /** The commit keeps the arrays or the file of {@code written}, and changes page 1's array. */
   public Commit build(
       StagedPages written, int pageCount, long rowsWritten, SchemaMemo schema, CommitTime now) {
     if (!written.isSpilled()) {

@@ -64,7 +64,7 @@ public final class Version {
   /** See {@link dev.flotilla.pages.DeleteCeiling}. */
   public final int deleteCeiling;
 
-  /** Its time may be put later, until its commit is given to the log. */
+  /** The revision's time may be put later, until its commit is given to the log. */
   public volatile Revision revision;
 
   /** See {@link dev.flotilla.sql.connection.Backing#contentId}. */
@@ -93,7 +93,7 @@ public final class Version {
   /** Null once the store has them, and so all earlier ones too. */
   public volatile @Nullable Changes changes;
 
-  /** They go once this is the head and is stored, so a quiet database holds none. */
+  /** These pages go once this is the head and is stored, so a quiet database holds none. */
   volatile RecentPages recent;
 
   Version(
@@ -138,7 +138,7 @@ public final class Version {
     return unstored(page, /* fetches= */ false);
   }
 
-  /** The same, or else the page if it has been written lately. */
+  /** Like {@link #unstored}, or else the page if it has been written lately. */
   @Nullable Page onHeap(int page) {
     Page found = recent.find(page);
     return found != null ? found : unstored(page);

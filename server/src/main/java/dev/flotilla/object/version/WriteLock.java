@@ -25,7 +25,7 @@ final class WriteLock {
   /** See {@link dev.flotilla.object.CommitStage}. */
   private volatile boolean isStaging;
 
-  /** Of the commits that are staged or published, and not stored. The loop writes it. */
+  /** The size of the commits that are staged or published, and not stored. The loop writes it. */
   private volatile long backlogBytes;
 
   public WriteLock(WorkingCopy pages, AtomicLong nodeBacklogBytes) {

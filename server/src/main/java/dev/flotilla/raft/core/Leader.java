@@ -51,7 +51,7 @@ public final class Leader implements RaftRole {
   /** See {@link Successors}. It is empty if there is none. */
   String firstSuccessor = "";
 
-  /** It has logged an observed commit that it lacks, and does not serve. */
+  /** The leader has logged an observed commit that it lacks, and does not serve. */
   public boolean isInDoubt;
 
   private long syncedIndex;

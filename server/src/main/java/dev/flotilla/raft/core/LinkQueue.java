@@ -26,7 +26,7 @@ final class LinkQueue {
   /** If nothing arrives for this long, the messages were lost or their senders no longer lead. */
   private static final long LOST_NANOS = SECONDS.toNanos(2);
 
-  /** It outlasts the next tick, even a late one. */
+  /** This time outlasts the next tick, even a late one. */
   private static final long COMEBACK_NANOS = SECONDS.toNanos(1);
 
   private long windowBytes = LEAST_WINDOW_BYTES;

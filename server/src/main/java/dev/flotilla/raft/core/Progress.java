@@ -65,10 +65,10 @@ public final class Progress {
   /** The follower has the leader's entries up to here, on disk. */
   private long match;
 
-  /** The same, but only as far as it had a state when it said so. */
+  /** Like {@link #match}, but only as far as it had a state when it said so. */
   private long matchWithState;
 
-  /** It has said that it has entries up to here, if only in memory. */
+  /** The follower has said that it has entries up to here, if only in memory. */
   private long received;
 
   private long next;
@@ -145,7 +145,10 @@ public final class Progress {
     return match;
   }
 
-  /** Its copy is whole up to here: it has the entries, and a sound state to apply them to. */
+  /**
+   * The follower's copy is whole up to here: it has the entries, and a sound state to apply them
+   * to.
+   */
   long wholeMatch() {
     return isKnownSound ? matchWithState : 0;
   }
@@ -446,7 +449,10 @@ public final class Progress {
     }
   }
 
-  /** A cold leader has nothing to spare it, and one that must go needs only its first tick. */
+  /**
+   * Whether to delay handing the lead to this follower, because its queries wait longer than ours.
+   * A cold leader has nothing to spare it, and one that must go needs only its first tick.
+   */
   private boolean isSpared(HeartbeatReply reply) {
     return steadyTicks >= Timing.COLD_STABLE_TICKS
         && reply.getStrainMillis() > raft.strainMillis

@@ -21,7 +21,7 @@ public sealed interface PublishedRole {
         : LeaderAck.getDefaultInstance();
   }
 
-  /** It has heard from the leader of its term. */
+  /** The replica has heard from the leader of its term. */
   record Following(String leader, LeaderAck ack) implements PublishedRole {
     /** In any other role but a leader's. */
     static final Following NOBODY = new Following("", LeaderAck.getDefaultInstance());
@@ -31,7 +31,7 @@ public sealed interface PublishedRole {
   record Witness(String name, long roundTripNanos) {}
 
   /**
-   * It leads.
+   * The replica leads.
    *
    * @param needed the ack that counts, of each follower that makes a quorum with the leader
    * @param nearest those of them that are worth asking, the best first

@@ -101,7 +101,9 @@ public final class Raft {
 
   private volatile PublishedRole published = PublishedRole.Following.NOBODY;
 
-  /** It is null unless the replica began as a follower, on the word of its machine's mark. */
+  /**
+   * The check is null unless the replica began as a follower, on the word of its machine's mark.
+   */
   private @Nullable RestartCheck restartCheck;
 
   /** The last one whose lives have been noted. */
@@ -349,7 +351,10 @@ public final class Raft {
     reluctantTicks = Timing.RELUCTANT_TICKS;
   }
 
-  /** The same for a few seconds, and four times as long each time that it soon happens again. */
+  /**
+   * Like {@link #avoidLeading}, for a few seconds, and four times as long each time that it soon
+   * happens again.
+   */
   void restFromLeading() {
     if (reluctantTicks == 0) {
       long ticksSince = (now - lastRestAt) / Timing.TICK.toNanos();

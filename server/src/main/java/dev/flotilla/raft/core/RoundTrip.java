@@ -44,7 +44,7 @@ final class RoundTrip {
     return latestNanos;
   }
 
-  /** It is 0 until the follower has answered. */
+  /** The round trip is 0 until the follower has answered. */
   int millis() {
     return (int) (nanos / 1_000_000);
   }

@@ -54,7 +54,7 @@ public final class Confirmations {
   private final LeaderAckCodec codec = new LeaderAckCodec();
   private final Runnable send = this::send;
 
-  /** Those of the next call. No read may join one that has left. */
+  /** The rounds of the next call. No read may join one that has left. */
   private final IntObjectMap<Round> byShard = new IntObjectHashMap<>();
 
   private final List<Round> unsent = new ArrayList<>();
@@ -147,7 +147,7 @@ public final class Confirmations {
     }
   }
 
-  /** It prefers a call that is being made, and then a packet that is leaving anyway. */
+  /** The choice prefers a call that is being made, and then a packet that is leaving anyway. */
   private @Nullable AckRequest requestAmong(List<Witness> witnesses) {
     for (AckRequest request : requests) {
       for (Witness witness : witnesses) {

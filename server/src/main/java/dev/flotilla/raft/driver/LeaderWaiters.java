@@ -33,8 +33,9 @@ final class LeaderWaiters {
   private final Rounds rounds;
 
   /**
-   * They wait for a round. A hand-over keeps them out of the log, so that they can be resent. So
-   * does a disk that is far behind, since the followers commit without it, and the heap would fill.
+   * These proposals wait for a round. A hand-over keeps them out of the log, so that they can be
+   * resent. So does a disk that is far behind, since the followers commit without it, and the heap
+   * would fill.
    */
   private final Deque<Proposal> held = new ArrayDeque<>();
 

@@ -21,7 +21,7 @@ public final class PeerCalls {
   public static final Method<Envelope, Empty> REPLICATE =
       new Method<>(511, "raft.replicate", Lane.REPLICATION, Envelope.parser(), Empty.parser());
 
-  /** The same, for the replies. */
+  /** Like {@link #REPLICATE}, for the replies. */
   static final Method<Envelope, Empty> REPLICATED = REPLICATE.on(Lane.RECEIPT);
 
   public static final Method<SnapshotChunk, SnapshotReply> SNAPSHOT =
@@ -39,7 +39,7 @@ public final class PeerCalls {
   public static final Method<ScrubPoint, Empty> VERIFIED =
       new Method<>(515, "raft.verified", Lane.BULK, ScrubPoint.parser(), Empty.parser());
 
-  /** It shares its connection with forwarded queries, and so often a packet too. */
+  /** The call shares its connection with forwarded queries, and so often a packet too. */
   public static final Method<LeaderAckRequest, LeaderAcks> LEADER_ACK =
       new Method<>(
           516, "raft.leader.ack", Lane.REQUEST, LeaderAckRequest.parser(), LeaderAcks.parser());

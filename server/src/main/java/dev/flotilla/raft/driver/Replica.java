@@ -25,7 +25,7 @@ public interface Replica {
    */
   boolean isUnsure();
 
-  /** It rises whenever an override or a restore may have cost the log committed entries. */
+  /** The era rises whenever an override or a restore may have cost the log committed entries. */
   long era();
 
   /**
@@ -79,7 +79,7 @@ public interface Replica {
    */
   void propose(ByteString command, Completion outcome);
 
-  /** The same, with the outcome as a future. */
+  /** Proposes a command, with the outcome as a future. */
   default CompletableFuture<Void> propose(ByteString command) {
     return Completion.futureOf(outcome -> propose(command, outcome));
   }
@@ -108,7 +108,7 @@ public interface Replica {
    */
   void confirmLeadership(Completion outcome);
 
-  /** The same, with the outcome as a future. */
+  /** Confirms the leader, with the outcome as a future. */
   default CompletableFuture<Void> confirmLeadership() {
     return Completion.futureOf(this::confirmLeadership);
   }
@@ -120,8 +120,8 @@ public interface Replica {
   boolean isConfirmedBy(String node, LeaderAck ack);
 
   /**
-   * The same for a third node, which asks {@code node} itself and checks that the answer {@link
-   * #meets} this. It is empty unless this member leads, and the two are a quorum.
+   * Like {@link #isConfirmedBy}, for a third node, which asks {@code node} itself and checks that
+   * the answer {@link #meets} this. It is empty unless this member leads, and the two are a quorum.
    */
   default Optional<LeaderAck> neededFrom(String node) {
     return Optional.empty();

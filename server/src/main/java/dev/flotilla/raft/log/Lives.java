@@ -48,7 +48,7 @@ public final class Lives {
     });
   }
 
-  /** It rises whenever a later life is noted. */
+  /** The count rises whenever a later life is noted. */
   public int changes() {
     return changes;
   }

@@ -42,7 +42,10 @@ public final class RaftKeys {
     return new Key().tag('e').int32(shard).int64(index).bytes();
   }
 
-  /** They sort last, so an election does not outdate the start of a snapshot that is half sent. */
+  /**
+   * These keys sort last, so an election does not outdate the start of a snapshot that is half
+   * sent.
+   */
   public static byte[] terms(int shard) {
     return new Key().int32(shard).tag('~').bytes();
   }

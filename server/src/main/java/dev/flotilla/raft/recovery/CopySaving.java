@@ -47,7 +47,7 @@ final class CopySaving {
     this.nextIndex = log.applied() + 1;
   }
 
-  /** It leaves nothing behind if it fails. */
+  /** The saving leaves nothing behind if it fails. */
   CompletableFuture<Void> run() {
     long bytes = context.store().tableBytes(Space.STATE, RaftKeys.state(member.shard()));
     if (bytes > context.store().room().spareBytes(DiskUse.ORDINARY)) {

@@ -86,7 +86,9 @@ public final class SnapshotReceiver {
     return false;
   }
 
-  /** It lasts only as long as the role that accepted it, which ends with the leader's term. */
+  /**
+   * A transfer lasts only as long as the role that accepted it, which ends with the leader's term.
+   */
   private final class Transfer {
     private final Member member;
     private final Follower role;

@@ -103,7 +103,7 @@ public final class SnapshotSender {
     private boolean ended;
     private int backupTicks;
 
-    /** It has been read, and waits for room in the window. */
+    /** This piece has been read, and waits for room in the window. */
     private @Nullable Piece waiting;
 
     private CompletableFuture<Piece> reading = new CompletableFuture<>();

@@ -71,7 +71,9 @@ public final class LoopBalance<L> {
     return null;
   }
 
-  /** It rounds down, so a connection that is the whole difference is not passed to and fro. */
+  /**
+   * The balance rounds down, so a connection that is the whole difference is not passed to and fro.
+   */
   private void review(long nowNanos) {
     double busy = 0;
     double leastBusy = 1;

@@ -15,7 +15,7 @@ public interface SchemaEditor {
   /** Runs a write that may edit the schema's table, and heeds no trigger and no foreign key. */
   void runUnchecked(String sql);
 
-  /** Its rows were replaced by unchecked writes, which listeners would not hear of. */
+  /** The table's rows were replaced by unchecked writes, which listeners would not hear of. */
   default void onRewritten(String table) {}
 
   /** Fails if a statement does not compile. */

@@ -40,7 +40,7 @@ public final class AnswerWriter {
   /** An answer may have this much of errors besides its limit, so that a full one can tell them. */
   private static final int FREE_ERROR_BYTES = 8 << 10;
 
-  /** It is no longer than the result of a statement that succeeds. */
+  /** This text is no longer than the result of a statement that succeeds. */
   private static final String NO_ROOM = "no room to say more";
 
   private final long limitBytes;

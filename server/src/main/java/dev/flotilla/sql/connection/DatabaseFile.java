@@ -83,7 +83,9 @@ final class DatabaseFile implements VfsFile {
   /** The schema that the connection was last made ready for, or made itself. */
   private SchemaMemo seenSchema;
 
-  /** That of the last snapshot, so that a large schema is not read again in mid-transaction. */
+  /**
+   * The bucket of the last snapshot, so that a large schema is not read again in mid-transaction.
+   */
   @SuppressWarnings("UnusedVariable") // A memo refers to it only weakly.
   private @Nullable Bucket pinnedBucket;
 
@@ -498,7 +500,7 @@ final class DatabaseFile implements VfsFile {
     }
   }
 
-  /** That of this transaction's snapshot, or else of the latest commit. */
+  /** The schema of this transaction's snapshot, or else of the latest commit. */
   Schema schemaOfSnapshot() {
     if (!reading) {
       backing.beginRead();

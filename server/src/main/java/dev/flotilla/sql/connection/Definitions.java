@@ -100,7 +100,10 @@ final class Definitions {
         query -> column(query).stream().map(SqlTokens::words).anyMatch(JsonInputs::mayEmbed));
   }
 
-  /** It asks SQLite, which spares a copy of a schema that is too large to read from the pages. */
+  /**
+   * This method asks SQLite, which spares a copy of a schema that is too large to read from the
+   * pages.
+   */
   private boolean hasAny(String database, String condition) {
     refresh(/* needsMain= */ false);
     return searches.computeIfAbsent(
@@ -108,7 +111,7 @@ final class Definitions {
         query -> !column(query).isEmpty());
   }
 
-  /** They count as the connection's memory, since SQLite itself keeps no comments. */
+  /** The definitions count as the connection's memory, since SQLite itself keeps no comments. */
   private List<Definition> ask(String database) {
     List<Definition> all = Definition.allOf(database, this::column);
     kept.add(heapBytes(all));

@@ -95,7 +95,10 @@ final class Freshness {
     loaded = true;
   }
 
-  /** It rises whenever the connection's definitions may have changed between two statements. */
+  /**
+   * The generation rises whenever the connection's definitions may have changed between two
+   * statements.
+   */
   long generation() {
     return generation;
   }
@@ -115,7 +118,7 @@ final class Freshness {
     return strayed || defined;
   }
 
-  /** The same, temporary ones aside. */
+  /** Like {@link #isAheadOfSchema}, temporary ones aside. */
   boolean isAheadOfMainSchema() {
     return strayed || definedInMain;
   }

@@ -32,7 +32,7 @@ public final class PipelineTerms implements AnswerWriter.Terms {
   private final long requestMillis;
   private final LongSupplier nanoClock;
 
-  /** It bounds their memory. A pipeline that has come so far is seldom run again. */
+  /** This limit bounds their memory. A pipeline that has come so far is seldom run again. */
   private static final int MAX_SLOW_RUNS = 20;
 
   private record SlowRun(String sql, long nanos, long rowsRead) {}

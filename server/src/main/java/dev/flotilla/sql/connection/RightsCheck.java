@@ -16,7 +16,7 @@ final class RightsCheck {
   private final Definitions definitions;
   private final KeptText kept;
 
-  /** They hold for one generation, as the cached statements do. */
+  /** The names hold for one generation, as the cached statements do. */
   private @Nullable TableNames names;
 
   private long generation;

@@ -71,7 +71,7 @@ final class SchemaReader {
     this.backing = backing;
   }
 
-  /** Of the snapshot that {@code backing} holds. */
+  /** The schema of the snapshot that {@code backing} holds. */
   static Schema read(Backing backing) {
     try {
       return new SchemaReader(backing).read();

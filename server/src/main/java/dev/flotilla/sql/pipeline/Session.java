@@ -138,7 +138,7 @@ public interface Session extends AutoCloseable {
     interrupt("interrupted");
   }
 
-  /** The same, with the message of their errors. */
+  /** Interrupts the statements, with the message of their errors. */
   void interrupt(String reason);
 
   /**

@@ -8,7 +8,7 @@ public interface DiskUser {
   /** The database's account, whose other databases may use its connections. */
   long account();
 
-  /** It is asked only when a statement needs more than a modest amount of something. */
+  /** The tenant is asked only when a statement needs more than a modest amount of something. */
   default Tenant tenant() {
     return Tenant.of(account());
   }

@@ -8,9 +8,9 @@ package dev.flotilla.sql.resource;
 public record Restriction(Kind kind, String reason) {
   /** What a commit may still do. */
   public enum Kind {
-    /** It may change and delete, but add no row, table or index, and no page in use. */
+    /** The commit may change and delete, but add no row, table or index, and no page in use. */
     NO_GROWTH,
-    /** It may only delete rows and drop things, since even an update takes room on disk. */
+    /** The commit may only delete rows and drop things, since even an update takes room on disk. */
     ONLY_DELETES
   }
 }

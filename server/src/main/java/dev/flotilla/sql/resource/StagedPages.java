@@ -99,7 +99,7 @@ public final class StagedPages {
     return (long) count * PAGE_BYTES;
   }
 
-  /** It keeps the array. */
+  /** This method keeps the array. */
   public void put(int number, byte[] page) {
     boolean isNew = !contains(number);
     if (file == null && isNew && !allowance.tryTake(PAGE_BYTES)) {

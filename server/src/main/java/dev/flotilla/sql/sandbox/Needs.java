@@ -74,7 +74,7 @@ public final class Needs {
     }
   }
 
-  /** The same for a query that one of the statement's functions is about to run. */
+  /** Like {@link #check}, for a query that one of the statement's functions is about to run. */
   public void checkInnerQuery(TableRules rules, Footprint query) {
     Needs inner = new Needs(names);
     query.readRootPages().forEach(page -> inner.add(names.ownerOf(page), TableAction.DATA_READ));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What a tenant may do with each PRAGMA. */
 final class Pragmas {
   enum Rule {
-    /** It inspects or changes the database, and leaves nothing on the connection. */
+    /** The pragma inspects or changes the database, and leaves nothing on the connection. */
     OPEN(
         """
         application_id compile_options data_version database_list foreign_key_check foreign_key_list
@@ -41,9 +41,9 @@ final class Pragmas {
         """),
     /** Setting it could corrupt the database. */
     READ_ONLY("schema_version writable_schema"),
-    /** It concerns the whole process. */
+    /** The pragma concerns the whole process. */
     REFUSED("data_store_directory hard_heap_limit soft_heap_limit temp_store_directory"),
-    /** It does nothing, as in SQLite, even if a later library knows it. */
+    /** The pragma does nothing, as in SQLite, even if a later library knows it. */
     UNKNOWN("");
 
     private final ImmutableSet<String> names;

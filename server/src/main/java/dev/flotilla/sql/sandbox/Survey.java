@@ -35,7 +35,7 @@ public final class Survey {
           "stats_seq",
           "vector_top_k");
 
-  /** These use a virtual table's own tables, from within a query. */
+  /** These functions use a virtual table's own tables, from within a query. */
   private static final ImmutableSet<String> REFUSED_FUNCTIONS =
       ImmutableSet.of("optimize", "rtreecheck");
 

@@ -20,7 +20,9 @@ public final class TableNames {
     VIEW,
     /** SQLite's table of definitions, which every token may read. */
     SCHEMA,
-    /** It tells of other tables' rows, or is kept by SQLite or by us, so no rule reaches it. */
+    /**
+     * The table tells of other tables' rows, or is kept by SQLite or by us, so no rule reaches it.
+     */
     INTERNAL,
     /** A table that is yet to be made, a table-valued function, or a name from a WITH clause. */
     UNDEFINED

@@ -102,7 +102,7 @@ public final class Traits {
     usesVirtualTable = true;
   }
 
-  /** It is compiled for a schema whose virtual tables nobody has listed. */
+  /** The statement is compiled for a schema whose virtual tables nobody has listed. */
   public void onUnknownSchema() {
     schemaIsUnknown = true;
   }

@@ -112,7 +112,7 @@ public final class TransactionTally {
             total.tables);
   }
 
-  /** Of the requests that have written, in order. */
+  /** The keys of the requests that have written, in order. */
   public List<WriteKey> keys() {
     return Collections.unmodifiableList(keys);
   }

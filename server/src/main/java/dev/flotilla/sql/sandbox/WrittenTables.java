@@ -53,7 +53,7 @@ public final class WrittenTables {
     possible = null;
   }
 
-  /** It may give any table's rows other rowids. */
+  /** A VACUUM may give any table's rows other rowids. */
   void onVacuum() {
     vacuums = true;
   }

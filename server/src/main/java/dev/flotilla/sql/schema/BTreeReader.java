@@ -20,7 +20,7 @@ public final class BTreeReader {
 
   /** Where the pages come from. */
   public interface Pages {
-    /** Its bytes must last until the next page of the same depth is read. */
+    /** The page's bytes must last until the next page of the same depth is read. */
     ByteBuffer read(int number, int depth);
   }
 

@@ -118,7 +118,7 @@ public final class FullTextIndexes {
         : Optional.empty();
   }
 
-  /** It rebuilds only the tables that keep their own text. */
+  /** This method rebuilds only the tables that keep their own text. */
   public void rebuildStale() {
     tables().stream().filter(Table::keepsContent).forEach(this::bringUpToDate);
   }

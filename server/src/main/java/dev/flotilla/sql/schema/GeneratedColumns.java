@@ -251,7 +251,7 @@ public record GeneratedColumns(UpkeepSql sql, String table, @Nullable String kno
     return ask("SELECT name FROM temp.pragma_table_xinfo(%s, 'main')");
   }
 
-  /** Of the columns that meet a condition on {@code pragma_table_xinfo}. */
+  /** The positions of the columns that meet a condition on {@code pragma_table_xinfo}. */
   public List<Integer> positions(String condition) {
     return ask(
             "SELECT cid || '' FROM temp.pragma_table_xinfo(%1$s, 'main') WHERE "

@@ -136,7 +136,8 @@ public final class StoredValueCopies {
   }
 
   /**
-   * Those that even an UPDATE which sets their inputs, to the same values, could part from a copy.
+   * The columns that even an UPDATE which sets their inputs, to the same values, could part from a
+   * copy.
    */
   public BitSet withLooseCopies(TableColumns columns) {
     return unfollowed(columns, StoredValueCopies::hasNoCondition);
@@ -244,7 +245,7 @@ public final class StoredValueCopies {
     return false;
   }
 
-  /** It then has all those of its content table. */
+  /** The table then has all those of its content table. */
   private static boolean isFts4WithNoColumns(String definition) {
     SqlTokens tokens = new SqlTokens(definition);
     while (!tokens.isAt("") && !tokens.skip("USING")) {

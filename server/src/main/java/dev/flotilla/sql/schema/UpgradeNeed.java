@@ -10,7 +10,10 @@ public enum UpgradeNeed {
   SECOND_LOOK,
   /** Release 0.3.0 wrote it with this very SQLite, so only {@link PatternIndexes} are in doubt. */
   PATTERNS,
-  /** Its regular expressions were computed by their first edition, and nothing else is in doubt. */
+  /**
+   * The database's regular expressions were computed by their first edition, and nothing else is in
+   * doubt.
+   */
   REGULAR_EXPRESSIONS,
   OLDER_SQLITE,
   /** All else is up to date, but it may have {@link DoubtfulWords}. This follows any other need. */

@@ -73,8 +73,8 @@ final class MergedScan implements View.Scan {
   }
 
   /**
-   * It takes over a hold on the layers. Most ranges have no recent changes, and are scanned as if
-   * there were no layers.
+   * The scan takes over a hold on the layers. Most ranges have no recent changes, and are scanned
+   * as if there were no layers.
    */
   static View.Scan of(
       List<Layer> layers, long sequence, View.Scan base, Space space, byte[] from, byte[] until) {

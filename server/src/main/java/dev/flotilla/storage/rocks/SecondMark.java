@@ -57,7 +57,8 @@ final class SecondMark {
   }
 
   /**
-   * It waits for the disk only if the history has grown. The kernel writes the point in its time.
+   * Saving waits for the disk only if the history has grown. The kernel writes the point in its
+   * time.
    */
   void save(SyncMark mark) {
     List<SyncPoint> history = mark.history();

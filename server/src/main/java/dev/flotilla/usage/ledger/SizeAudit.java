@@ -21,7 +21,7 @@ import java.util.function.LongFunction;
  * holds. Between moves, those differences add up to what the sum has too much.
  */
 record SizeAudit(LongFunction<List<Integer>> sources) implements Audits.Inquiry {
-  /** It asks twice, since a whole move can fall between two shards' answers. */
+  /** The audit asks twice, since a whole move can fall between two shards' answers. */
   @Override
   public CompletableFuture<Correction> audit(Correction doubt, ShardClient shards) {
     return ask(doubt.getAccount(), shards)

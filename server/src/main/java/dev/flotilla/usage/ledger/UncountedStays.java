@@ -36,7 +36,7 @@ final class UncountedStays {
     this.nowMillis = nowMillis;
   }
 
-  /** It takes each shard's answer, and leaves the account out of its results. */
+  /** This method takes each shard's answer, and leaves the account out of its results. */
   static List<Uncounted> among(Map<Integer, Holdings> byShard, long nowMillis) {
     UncountedStays search =
         new UncountedStays(

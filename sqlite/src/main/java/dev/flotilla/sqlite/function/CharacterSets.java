@@ -32,7 +32,7 @@ final class CharacterSets {
           .put(":xdigit", "[0-9A-Fa-f]")
           .buildOrThrow();
 
-  /** It holds only names that are spelled exactly, of which there are about 200. */
+  /** The map holds only names that are spelled exactly, of which there are about 200. */
   private static final Map<String, UnicodeSet> OF_UNICODE =
       new ConcurrentHashMap<>(Map.of("Any", UnicodeSet.ALL_CODE_POINTS));
 

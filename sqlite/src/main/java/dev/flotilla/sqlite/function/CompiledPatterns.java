@@ -77,7 +77,9 @@ final class CompiledPatterns {
     }
   }
 
-  /** It needs no parser, because it takes a repeated group to hold all that comes before it. */
+  /**
+   * The bound needs no parser, because it takes a repeated group to hold all that comes before it.
+   */
   private static long sizeBound(String expression) {
     long size = 0;
     int read = 0;

@@ -29,7 +29,7 @@ final class FunctionList {
         operands -> operands.arguments().hasNull() ? null : formula.apply(operands));
   }
 
-  /** The same, with a last argument that may be left out. */
+  /** Like {@link #scalar}, with a last argument that may be left out. */
   void scalarWithOption(String names, int requiredArguments, Formula formula) {
     scalar(names, requiredArguments, formula);
     scalar(names, requiredArguments + 1, formula);

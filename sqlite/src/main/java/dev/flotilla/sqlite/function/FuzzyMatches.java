@@ -18,7 +18,7 @@ import org.apache.commons.text.similarity.LevenshteinDistance;
 
 /** How alike two texts are, and how one sounds. */
 final class FuzzyMatches {
-  /** It bounds the table of the true Damerau distance to 16 MiB. */
+  /** This limit bounds the table of the true Damerau distance to 16 MiB. */
   private static final long MAX_PRODUCT = 1 << 22;
 
   /** These functions are for names and words, and take microseconds for each character. */

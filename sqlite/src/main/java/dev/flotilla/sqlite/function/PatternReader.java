@@ -56,7 +56,10 @@ final class PatternReader {
   private boolean ignoresCase;
   private boolean hangsLibrary;
 
-  /** It throws a {@link PatternSyntaxException} for some mistakes, and leaves the rest to RE2/J. */
+  /**
+   * The reader throws a {@link PatternSyntaxException} for some mistakes, and leaves the rest to
+   * RE2/J.
+   */
   PatternReader(String expression) {
     this.expression = expression;
     this.token = FLAGS.matcher(expression);

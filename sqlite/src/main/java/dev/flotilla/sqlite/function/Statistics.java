@@ -40,7 +40,7 @@ final class Statistics {
         name -> new AggregateFunction(name, 1, () -> new Spread(new StatsAccumulator(), measure)));
   }
 
-  /** It is 0 for fewer than two values, as on Turso. */
+  /** The spread is 0 for fewer than two values, as on Turso. */
   private record Spread(StatsAccumulator values, ToDoubleFunction<StatsAccumulator> measure)
       implements AggregateFunction.Group {
     @Override

@@ -31,7 +31,7 @@ public final class ListingPragmas {
           "function_list", List.of("name", "builtin", "type", "enc", "narg", "flags"),
           "module_list", List.of("name"));
 
-  /** They hide SQLite's tables of the same names. */
+  /** These tables hide SQLite's tables of the same names. */
   public static final ImmutableList<TableFunction> TABLES =
       COLUMNS.entrySet().stream()
           .map(listing -> table(listing.getKey(), listing.getValue()))

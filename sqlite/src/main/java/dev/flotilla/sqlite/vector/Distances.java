@@ -12,7 +12,7 @@ public final class Distances {
   private float[] left = {};
   private float[] right = {};
 
-  /** It is NaN where there is none, as for the cosine of a vector of zeros. */
+  /** The distance is NaN where there is none, as for the cosine of a vector of zeros. */
   public float between(VectorBlob a, VectorBlob b, Metric metric) {
     checkComparable(a.shape(), b.shape(), metric);
     return switch (a.shape().type()) {

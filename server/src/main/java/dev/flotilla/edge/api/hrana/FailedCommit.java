@@ -30,7 +30,7 @@ final class FailedCommit {
     return Buffer.of(requests.build());
   }
 
-  /** Its error, unless SQLite would keep the transaction open for another try. */
+  /** The commit's error, unless SQLite would keep the transaction open for another try. */
   static Optional<SqlError> in(Buffer requests, Buffer answer) {
     BatonFlags flags = BatonFlags.in(EncodedResult.batonIn(answer));
     if (flags.tracking() != BatonFlags.Tracking.IN_TRANSACTION

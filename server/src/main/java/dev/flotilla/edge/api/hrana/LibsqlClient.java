@@ -131,7 +131,7 @@ final class LibsqlClient {
     return requests;
   }
 
-  /** It closes no stream after a statement with a column. */
+  /** This client closes no stream after a statement with a column. */
   private Buffer keepingStream(Buffer requests) {
     WireReader field = new WireReader().open(requests);
     return url.isEmpty()
@@ -145,7 +145,9 @@ final class LibsqlClient {
         : requests;
   }
 
-  /** Its answer, from that to the adapted requests. {@code closer} closes a baton's stream. */
+  /**
+   * The client's answer, from that to the adapted requests. {@code closer} closes a baton's stream.
+   */
   Buffer finish(Buffer answer, Consumer<String> closer) {
     String baton = EncodedResult.batonIn(answer);
     if (closing == null) {
@@ -182,7 +184,7 @@ final class LibsqlClient {
         : Optional.empty();
   }
 
-  /** That of a transaction or a tied stream does not, after a cursor or a description. */
+  /** The baton of a transaction or a tied stream does not, after a cursor or a description. */
   private static boolean tellsSetting(String baton) {
     Baton parsed = BatonFlags.parse(baton);
     return parsed.hasState() || (BatonFlags.in(baton).isTracked() && !parsed.getSecret().isEmpty());
@@ -194,7 +196,7 @@ final class LibsqlClient {
         || BatonFlags.parse(baton).getBequest().getForeignKeysOff();
   }
 
-  /** It has each statement described before it runs it. */
+  /** This client has each statement described before it runs it. */
   static boolean onlyDescribes(Buffer requests) {
     WireReader all = new WireReader().open(requests);
     return all.next()
@@ -202,7 +204,7 @@ final class LibsqlClient {
         && !all.next();
   }
 
-  /** It stores no SQL, which is the only other context that a baton can have. */
+  /** This client stores no SQL, which is the only other context that a baton can have. */
   static boolean isInTransaction(String baton) {
     return BatonFlags.parse(baton).getContext() != 0;
   }

@@ -189,14 +189,14 @@ public final class QueryBodies {
         .orElseGet(() -> Response.of(failure));
   }
 
-  /** It keeps both buffers. */
+  /** The response keeps both buffers. */
   CompletableFuture<Response> respond(
       QueryEndpoint endpoint, Buffer requests, Queries.Result result) {
     return respond(
         budget, endpoint.tenant(), result, () -> encode(endpoint, requests, result.answer()));
   }
 
-  /** The same for an answer that is not Hrana's, which {@code json} writes. */
+  /** Like {@link #respond}, for an answer that is not Hrana's, which {@code json} writes. */
   public static CompletableFuture<Response> respondInJson(
       Budget budget, Tenant tenant, Queries.Result result, Consumer<Output> json) {
     return respond(

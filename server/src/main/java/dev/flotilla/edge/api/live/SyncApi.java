@@ -124,7 +124,8 @@ final class SyncApi {
   }
 
   /**
-   * It sends a transaction whole, even past {@code until}, so no replica is ever left within one.
+   * The answer sends a transaction whole, even past {@code until}, so no replica is ever left
+   * within one.
    */
   private CompletableFuture<Response> frames(Asked asked) {
     int generation = number(asked, "generation");

@@ -94,7 +94,7 @@ public final class AccountApi {
         .thenApply(own -> ApiJson.object("organization", view(account, own)));
   }
 
-  /** Its limits and settings are only for a token that may read all of it. */
+  /** The account's limits and settings are only for a token that may read all of it. */
   private static ObjectNode view(Claims.Api caller, Account account) {
     Powers powers = caller.powers();
     return powers.allows(ORG_READ) || (powers.allows(READ) && Reaches.isWhole(powers.reach()))

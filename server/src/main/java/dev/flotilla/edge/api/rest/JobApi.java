@@ -70,7 +70,7 @@ public final class JobApi {
   /** No page of results is larger before it is encoded. */
   private static final int RESERVED_BYTES = 3 << 20;
 
-  /** It covers an election, and listing the most targets that a job may have. */
+  /** This timeout covers an election, and listing the most targets that a job may have. */
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final NodeContext context;

@@ -86,7 +86,7 @@ final class LimitFields {
     }
   }
 
-  /** It has a null for each limit that is not set. */
+  /** The view has a null for each limit that is not set. */
   static ObjectNode view(UsageLimits limits) {
     ObjectNode view = ApiJson.object();
     ObjectNode quota = ApiJson.object();

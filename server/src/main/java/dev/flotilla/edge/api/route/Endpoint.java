@@ -31,7 +31,8 @@ public record Endpoint(
   /** How a call differs from the usual. */
   public enum Trait {
     /**
-     * Its change begins by {@link ApiCall#deadline}, as any does, but its answer may come later.
+     * The call's change begins by {@link ApiCall#deadline}, as any does, but its answer may come
+     * later.
      */
     SLOW,
     /**
@@ -39,9 +40,9 @@ public record Endpoint(
      * suspension's refusal.
      */
     KEYED,
-    /** It changes nothing, so it is safe to repeat with a key or without. */
+    /** The call changes nothing, so it is safe to repeat with a key or without. */
     HARMLESS,
-    /** It tells an API token of nothing but itself, so it needs no scope. */
+    /** The call tells an API token of nothing but itself, so it needs no scope. */
     UNSCOPED
   }
 
@@ -101,7 +102,7 @@ public record Endpoint(
         scopes);
   }
 
-  /** Its action must keep to the caller's reach, beyond the names in its path. */
+  /** The endpoint's action must keep to the caller's reach, beyond the names in its path. */
   public Endpoint openTo(Scope... anyOf) {
     return new Endpoint(method, pattern, parameters, repeatable, traits, List.of(anyOf));
   }
