@@ -87,6 +87,7 @@ public final class CatalogMap {
   /** The last entry that has been folded in since this node started, or 0. */
   private long applied;
 
+  private @Nullable Entry shardNumbers;
   private long placementsVersion;
   private long delivered;
   private long trimmable;
@@ -108,6 +109,7 @@ public final class CatalogMap {
     subjects
         .range(CatalogKeys.PLACEMENTS, Entry::hasPlacement, Integer.MAX_VALUE)
         .forEach(this::remember);
+    shardNumbers = subjects.stored(CatalogKeys.SHARD_NUMBERS);
     Entry checkpoint = subjects.stored(CatalogKeys.CHECKPOINT);
     if (checkpoint != null) {
       remember(checkpoint);
@@ -290,7 +292,7 @@ public final class CatalogMap {
 
   /** The last published entry about the numbers of shards. */
   public @Nullable Entry shardNumbers() {
-    return subjects.stored(CatalogKeys.SHARD_NUMBERS);
+    return shardNumbers;
   }
 
   /** The published entry that last placed each shard. */
@@ -375,6 +377,9 @@ public final class CatalogMap {
     if (shows(subject, entry)) {
       batch.delete(space, subject);
       publishedAccounts.forget(entry);
+      if (entry.hasShardNumbers()) {
+        shardNumbers = null;
+      }
     }
   }
 
@@ -391,6 +396,7 @@ public final class CatalogMap {
   void clear() {
     publishedAccounts.clear();
     placements.clear();
+    shardNumbers = null;
     placementsVersion = 0;
     fleet.clear();
     delivered = 0;
@@ -403,6 +409,8 @@ public final class CatalogMap {
     if (entry.hasPlacement()) {
       placements.put(entry.getPlacement().getShard(), entry);
       placementsVersion = Math.max(placementsVersion, entry.getSequence());
+    } else if (entry.hasShardNumbers()) {
+      shardNumbers = entry;
     } else if (entry.hasCheckpoint()) {
       delivered = entry.getCheckpoint().getDelivered();
       trimmable = Math.max(delivered, entry.getCheckpoint().getTrimmable());

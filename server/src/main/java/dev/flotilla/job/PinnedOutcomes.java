@@ -23,9 +23,20 @@ import java.util.List;
  * o account id chunk name   JobTarget
  * </pre>
  */
-public record PinnedOutcomes(View store, int shard) {
+public final class PinnedOutcomes {
   private static final char REF = 'r';
   private static final char OUTCOME = 'o';
+
+  private final View store;
+  private final int shard;
+
+  /** The last look found no job, and none has come since. For the loop. */
+  private boolean isEmpty;
+
+  public PinnedOutcomes(View store, int shard) {
+    this.store = store;
+    this.shard = shard;
+  }
 
   /** Whether the outcome may show data that must not leave its region. */
   public static boolean mustStay(JobTarget outcome) {
@@ -43,6 +54,7 @@ public record PinnedOutcomes(View store, int shard) {
   }
 
   public void keep(PinnedChunk chunk, Batch batch) {
+    isEmpty = false;
     batch.put(STATE, key(REF, chunk.getRef()).bytes(), chunk.getRef().toByteArray());
     for (JobTarget outcome : chunk.getOutcomesList()) {
       batch.put(STATE, key(chunk.getRef(), chunk.getChunk(), outcome), outcome.toByteArray());
@@ -67,9 +79,12 @@ public record PinnedOutcomes(View store, int shard) {
     return requireNonNullElse(outcome, stub);
   }
 
+  /** While there are none, the store is not read again. */
   public List<JobRef> jobs() {
     StoredJobs keys = new StoredJobs(store, shard);
-    return keys.all(keys.prefix(REF), JobRef.parser());
+    List<JobRef> jobs = isEmpty ? List.of() : keys.all(keys.prefix(REF), JobRef.parser());
+    isEmpty = jobs.isEmpty();
+    return jobs;
   }
 
   private byte[] key(JobRef job, long chunk, JobTarget target) {

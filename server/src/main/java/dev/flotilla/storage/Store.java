@@ -56,13 +56,13 @@ public interface Store extends View {
 
   /**
    * Whether reads have lately had to wait for the disk. The loop should then {@link #fetch} what it
-   * is about to read. Otherwise a read costs less than the way to another thread.
+   * is about to read. Otherwise a read costs less than the way to another thread. For the loop.
    */
   boolean isCold();
 
   /**
-   * Reads these keys on other threads, so that a {@link #get} soon afterward is quick. It completes
-   * on the loop, or is complete already if they are all in memory.
+   * Reads these keys on other threads, so that a {@link #get} soon afterward finds them in memory.
+   * Call it on the loop. It completes there, or is complete already if they are all in memory.
    */
   CompletableFuture<Void> fetch(Space space, List<byte[]> keys);
 

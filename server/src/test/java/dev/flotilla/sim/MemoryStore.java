@@ -130,12 +130,13 @@ public final class MemoryStore extends LoggedStore {
     return disk.fetchTime.isPositive();
   }
 
-  /** One in four finds all in memory. */
+  /** One in four finds all in memory. The others read at once, which gives the oldest values. */
   @Override
   public CompletableFuture<Void> fetch(Space space, List<byte[]> keys) {
     if (keys.isEmpty() || disk.random().nextInt(4) == 0) {
       return CompletableFuture.completedFuture(null);
     }
+    keys.forEach(key -> fetchOn(Runnable::run, space, key));
     long nanos = disk.random().nextLong(disk.fetchTime.toNanos());
     return Futures.delay(parts.loop(), Duration.ofNanos(nanos));
   }

@@ -110,7 +110,7 @@ public final class JobDesk {
       return;
     }
     JobLog log = JobLog.of(ledger);
-    List<JobRef> active = log.jobs().active();
+    List<JobRef> active = ledger.activeJobs();
     int shard = ledger.replica().shard();
     drivers.keySet().removeIf(ref -> ref.getLedgerShard() == shard && !active.contains(ref));
     for (JobRef ref : active) {

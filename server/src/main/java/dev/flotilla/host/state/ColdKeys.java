@@ -39,6 +39,11 @@ public record ColdKeys(ShardState state) {
     return keys;
   }
 
+  /** For upkeep that looks at these databases' records. */
+  public List<byte[]> ofRecords(Stream<Long> sequences) {
+    return sequences.flatMap(state.records::coldKey).toList();
+  }
+
   private Stream<byte[]> readBy(Entry entry) {
     return entry.hasDatabaseChanged() || entry.hasDatabaseDeleted()
         ? state.records.coldKey(Changes.database(entry).getRoute().getSequence())

@@ -131,6 +131,7 @@ public final class LoadMeter implements LeaderFeature {
   public void tick() {
     long elapsedNanos = clock.nanoTime() - windowStartNanos;
     if (elapsedNanos < WINDOW.toNanos()) {
+      fetchLargest();
       return;
     }
     double seconds = elapsedNanos / 1e9;
@@ -164,6 +165,14 @@ public final class LoadMeter implements LeaderFeature {
     requests = 0;
     byDatabase.clear();
     measureTables();
+  }
+
+  /** They may be asleep, and the window's end reads them. */
+  private void fetchLargest() {
+    if (context.store().isCold()) {
+      List<byte[]> keys = state.coldKeys.ofRecords(largest.stream().map(ObjectRecords::sequenceOf));
+      var _ = context.store().fetch(Space.STATE, keys);
+    }
   }
 
   private void measureTables() {

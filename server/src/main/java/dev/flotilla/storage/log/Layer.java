@@ -132,6 +132,11 @@ final class Layer {
     return change;
   }
 
+  /** Whether any of its changes puts or deletes the key. */
+  boolean changes(Space space, byte[] key) {
+    return resolve(space, key, keys(space).get(key), Long.MAX_VALUE) != NONE;
+  }
+
   /** A copy of the value that a change put, or null if it deleted the key. */
   byte @Nullable [] value(int change, byte[] key) {
     return changes.value(change, key);

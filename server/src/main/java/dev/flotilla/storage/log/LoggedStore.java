@@ -233,6 +233,15 @@ public abstract class LoggedStore implements Store, EntryLog {
     checkpointer.flushSoon();
   }
 
+  /**
+   * Reads a key on one of these threads, and keeps its value for a {@link #get} soon afterward. It
+   * completes on that thread, or is complete already. Call it on the loop.
+   */
+  protected final CompletableFuture<?> fetchOn(Executor threads, Space space, byte[] key) {
+    loop.checkOwner();
+    return overlay.fetch(space, key, threads);
+  }
+
   /** Tells the log when no peer could refill this store. */
   protected final void watch(BooleanSupplier isOnlyCopy) {
     log.watch(isOnlyCopy);

@@ -9,6 +9,8 @@ import dev.flotilla.storage.Store;
 import dev.flotilla.storage.Tables;
 import dev.flotilla.storage.View;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Overlay implements View {
   private final Tables tables;
+  private final FetchedValues fetched;
 
   /** Newest first. The first takes writes, and the others are on their way to the tables. */
   private volatile ImmutableList<Layer> layers;
@@ -28,6 +31,7 @@ final class Overlay implements View {
 
   Overlay(Tables tables) {
     this.tables = tables;
+    this.fetched = new FetchedValues(tables);
     this.layers = ImmutableList.of(new Layer(0, tables::onDamage));
   }
 
@@ -65,8 +69,16 @@ final class Overlay implements View {
   /** The tables now hold the oldest layer. */
   void drop(Layer oldest) {
     checkState(layers.getLast() == oldest, "checkpoints have ended out of order");
+    fetched.forget(oldest::changes);
     layers = ImmutableList.copyOf(layers.subList(0, layers.size() - 1));
     oldest.release();
+  }
+
+  /** See {@link LoggedStore#fetchOn}. */
+  CompletableFuture<?> fetch(Space space, byte[] key, Executor threads) {
+    return layers.stream().anyMatch(it -> it.changes(space, key))
+        ? CompletableFuture.completedFuture(null)
+        : fetched.fetch(space, key, threads);
   }
 
   @Override
@@ -74,7 +86,7 @@ final class Overlay implements View {
     long sequence = visible;
     List<Layer> held = holdLayers();
     try {
-      return get(held, sequence, tables, space, key);
+      return get(held, sequence, fetched, space, key);
     } finally {
       release(held);
     }
@@ -82,7 +94,7 @@ final class Overlay implements View {
 
   @Override
   public Scan scan(Space space, byte[] from, byte[] until) {
-    return merge(() -> tables.scan(space, from, until), space, from, until);
+    return merge(() -> fetched.scan(space, from, until), space, from, until);
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.flotilla.storage.log.Checkpoint;
 import dev.flotilla.storage.log.LogRecovery;
 import dev.flotilla.storage.log.LogSizes;
 import dev.flotilla.storage.log.LoggedStore;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
@@ -94,7 +95,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
       this.files = new DirectFiles(folder.logFolder(), reserve, faults);
       this.compactor = new Compactor(rocks);
       this.tables = new RocksTables(rocks, compactor, reserve, faults);
-      this.fetcher = new Fetcher(rocks, tables);
+      this.fetcher = new Fetcher(rocks);
     }
 
     /** Each hands work to the next. */
@@ -223,8 +224,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     watch(resources.folder::isOnlyCopy);
     long period = SWEEP_PERIOD.toSeconds();
     resources.sweepThread.scheduleWithFixedDelay(() -> sweep(false), period, period, SECONDS);
-    resources.markThread.scheduleWithFixedDelay(
-        resources.fetcher::look, 0, MARK_PERIOD_MILLIS, MILLISECONDS);
+    FunctionCounter.builder(
+            "flotilla.store.loop.read.bytes", resources.fetcher, Fetcher::loopBytesRead)
+        .register(metrics);
     gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");
     gauge(metrics, "flotilla.store.memtable.bytes", "rocksdb.size-all-mem-tables");
     gauge(
@@ -251,12 +253,21 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
 
   @Override
   public boolean isCold() {
+    loop.checkOwner();
     return resources.fetcher.isCold();
   }
 
+  /** A read that fails has stopped the node. */
   @Override
   public CompletableFuture<Void> fetch(Space space, List<byte[]> keys) {
-    return resources.fetcher.fetch(space, keys, loop);
+    Fetcher fetcher = resources.fetcher;
+    CompletableFuture<Void> reads =
+        CompletableFuture.allOf(
+            keys.stream()
+                .filter(key -> fetcher.needsDisk(space, key))
+                .map(key -> fetchOn(fetcher.threads(), space, key))
+                .toArray(CompletableFuture<?>[]::new));
+    return reads.isDone() ? reads : reads.whenCompleteAsync((_, _) -> {}, loop);
   }
 
   @Override

@@ -14,6 +14,7 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.usage.Leftover;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -39,6 +40,9 @@ final class DeletedAccounts {
 
   private boolean running;
 
+  /** The last pass found no leftover, and none has come since, so the store need not be read. */
+  private boolean isClear;
+
   DeletedAccounts(View store, int shard, Function<List<Leftover>, CompletableFuture<Void>> log) {
     this.store = store;
     this.shard = shard;
@@ -52,6 +56,7 @@ final class DeletedAccounts {
     Leftover leftover =
         Leftover.newBuilder().setAccount(account).setShard(dataShard).setNotedAt(index).build();
     batch.put(Space.STATE, key(leftover), leftover.toByteArray());
+    isClear = false;
   }
 
   /** Part of applying an entry. A leftover that has been noted again since then stays. */
@@ -63,7 +68,7 @@ final class DeletedAccounts {
 
   /** Tells the next few shards, unless a step is under way. For the leader. */
   void step(ShardClient shards) {
-    if (running) {
+    if (running || isClear) {
       return;
     }
     running = true;
@@ -88,6 +93,7 @@ final class DeletedAccounts {
         few.add(Records.parse(Leftover.parser(), scan.value()));
       }
     }
+    isClear = few.isEmpty() && Arrays.equals(next, prefix);
     next = few.size() < AT_A_TIME ? prefix : Key.next(key(few.getLast()));
     return few;
   }

@@ -36,6 +36,7 @@ import dev.flotilla.wire.audit.AuditQuery;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Entry;
+import dev.flotilla.wire.job.JobRef;
 import dev.flotilla.wire.routing.Recalled;
 import dev.flotilla.wire.search.Fullest;
 import dev.flotilla.wire.shard.Usage;
@@ -130,6 +131,10 @@ public final class LedgerShard extends Shard {
   private CompletableFuture<Void> clockCheck = completedFuture(null);
   private int level;
   private long leaderships;
+
+  /** The last look found no active job, and no job has changed since. */
+  private boolean hasNoActiveJob;
+
   private int reportsInFlight;
   private int auditBytesInFlight;
 
@@ -186,6 +191,13 @@ public final class LedgerShard extends Shard {
 
   public StoredJobs jobs() {
     return jobChanges.jobs();
+  }
+
+  /** See {@link StoredJobs#active}. While there are none, the store is not read again. */
+  public List<JobRef> activeJobs() {
+    List<JobRef> active = hasNoActiveJob ? List.of() : jobs().active();
+    hasNoActiveJob = active.isEmpty();
+    return active;
   }
 
   public boolean isSuspended(long account) {
@@ -464,6 +476,7 @@ public final class LedgerShard extends Shard {
     if (report.hasJob()) {
       if (!balance(report.getJob().getRef().getAccount()).getDeleted()) {
         jobChanges.apply(report.getJob(), batch);
+        hasNoActiveJob = false;
       }
       return;
     }

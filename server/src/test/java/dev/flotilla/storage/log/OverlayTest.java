@@ -12,6 +12,8 @@ import dev.flotilla.storage.Tables;
 import dev.flotilla.storage.View;
 import dev.flotilla.storage.rocks.StoreFolder;
 import java.lang.reflect.Field;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.Random;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.jspecify.annotations.Nullable;
@@ -23,7 +25,8 @@ class OverlayTest {
   private static final byte[] KEY = {1};
   private static final byte[] VALUE = {2};
 
-  private final Overlay overlay = new Overlay(new EmptyTables());
+  private final FakeTables tables = new FakeTables();
+  private final Overlay overlay = new Overlay(tables);
 
   @Test
   void aLayerIsEmptiedOnlyOnceItsLastReaderHasGone() {
@@ -100,6 +103,59 @@ class OverlayTest {
     assertFindsDamage(() -> layer.netChanges().iterator().next());
   }
 
+  @Test
+  void aFetchedValueIsNotReadFromTheTablesAgain() {
+    tables.value = VALUE;
+    assertThat(overlay.fetch(STATE, KEY, Runnable::run)).isCompleted();
+    overlay.write(new Batch().put(STATE, VALUE, VALUE));
+    overlay.drop(overlay.freeze());
+
+    assertThat(overlay.fetch(STATE, KEY, _ -> {})).isCompleted();
+    assertThat(overlay.get(STATE, KEY)).isEqualTo(VALUE);
+    assertThat(tables.reads).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFetchedValueNeverOutlivesAChange(boolean isRange) {
+    tables.value = VALUE;
+    var _ = overlay.fetch(STATE, KEY, Runnable::run);
+
+    overlay.write(
+        isRange ? new Batch().deleteRange(STATE, KEY, VALUE) : new Batch().delete(STATE, KEY));
+    assertThat(overlay.get(STATE, KEY)).isNull();
+    tables.value = null;
+    overlay.drop(overlay.freeze());
+
+    assertThat(overlay.get(STATE, KEY)).isNull();
+  }
+
+  @Test
+  void aFetchThatEndsAfterItsKeyHasChangedIsNotUsed() {
+    Queue<Runnable> reads = new ArrayDeque<>();
+    var _ = overlay.fetch(STATE, KEY, reads::add);
+    overlay.write(new Batch().put(STATE, KEY, VALUE));
+    overlay.drop(overlay.freeze());
+
+    reads.remove().run(); // It saw the tables as they were before the checkpoint.
+    tables.value = VALUE;
+
+    assertThat(overlay.get(STATE, KEY)).isEqualTo(VALUE);
+  }
+
+  @Test
+  void onlyTheLatestFetchesAreKept() {
+    for (int i = 0; i <= FetchedValues.MAX_KEYS; i++) {
+      var _ = overlay.fetch(STATE, Ints.toByteArray(i), Runnable::run);
+    }
+    tables.reads = 0;
+
+    assertThat(overlay.get(STATE, Ints.toByteArray(1))).isNull();
+    assertThat(tables.reads).isZero();
+    assertThat(overlay.get(STATE, Ints.toByteArray(0))).isNull();
+    assertThat(tables.reads).isOne();
+  }
+
   private static void assertFindsDamage(ThrowingCallable use) {
     assertThatThrownBy(use)
         .isInstanceOfSatisfying(
@@ -112,7 +168,11 @@ class OverlayTest {
     return field.get(owner);
   }
 
-  private static final class EmptyTables implements Tables, Store.Snapshot, View.Scan {
+  /** Every key has one value, at first none. Scans find nothing. */
+  private static final class FakeTables implements Tables, Store.Snapshot, View.Scan {
+    byte @Nullable [] value;
+    int reads;
+
     @Override
     public void write(Iterable<Batch.Change> changes) {}
 
@@ -126,7 +186,8 @@ class OverlayTest {
 
     @Override
     public byte @Nullable [] get(Space space, byte[] key) {
-      return null;
+      reads++;
+      return value;
     }
 
     @Override
