@@ -392,7 +392,7 @@ public final class Node {
     opened.register(sessions::closeIdle);
     return sessions
         .keepingTo(context.level()::get)
-        .borrowingFrom(spareMemory, context.background())
+        .borrowingFrom(store.borrowFrom(spareMemory), context.background())
         .measuredBy(metrics);
   }
 

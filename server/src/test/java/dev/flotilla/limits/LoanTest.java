@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -14,6 +15,7 @@ class LoanTest implements Loop {
   private final Queue<Runnable> timers = new ArrayDeque<>();
   private long pages;
   private long connections;
+  private long tables;
 
   @BeforeEach
   void lend() {
@@ -56,6 +58,36 @@ class LoanTest implements Loop {
     timers.remove().run();
     assertThat(pages + connections).isEqualTo(500);
     assertThat(timers).isEmpty();
+  }
+
+  @Test
+  void theTablesGetWhatTheyWantOfHalfOfThePagesPart() {
+    FairPool other = new FairPool(600);
+    TablesLoan loan = new TablesLoan(Loan.from(other, this), this::resizeTables);
+    loan.lendTo(Loan.Borrower.PAGES, this::resizePages);
+
+    loan.want(50);
+    assertThat(List.of(tables, pages)).containsExactly(50L, 350L);
+    loan.want(1_000);
+    assertThat(List.of(tables, pages)).containsExactly(200L, 200L);
+    other.overdraw(1, 350);
+    assertThat(List.of(tables, pages)).containsExactly(100L, 100L);
+    other.giveBack(1, 350);
+    while (!timers.isEmpty()) {
+      timers.remove().run();
+    }
+    loan.want(0);
+    assertThat(List.of(tables, pages)).containsExactly(0L, 400L);
+  }
+
+  private void resizeTables(long bytes) {
+    tables = bytes;
+    assertThat(tables + pages).isLessThanOrEqualTo(400);
+  }
+
+  private void resizePages(long bytes) {
+    pages = bytes;
+    assertThat(tables + pages).isLessThanOrEqualTo(400);
   }
 
   @Override

@@ -83,6 +83,10 @@ final class Rocks implements AutoCloseable {
     return settings.tableBytes();
   }
 
+  BlockCache cache() {
+    return settings.cache;
+  }
+
   RocksDB db() {
     return db;
   }

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
-import org.rocksdb.Cache;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionOptionsUniversal;
 import org.rocksdb.CompactionStyle;
@@ -17,7 +16,6 @@ import org.rocksdb.DBOptions;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
-import org.rocksdb.LRUCache;
 import org.rocksdb.RocksObject;
 
 /**
@@ -50,15 +48,7 @@ final class RocksOptions implements AutoCloseable {
 
   private final List<RocksObject> owned = new ArrayList<>();
 
-  /** Half is kept for indexes, filters and blocks read twice, which pages that miss would evict. */
-  private final Cache cache =
-      own(
-          new LRUCache(
-              MemoryBudget.STORE_CACHE.bytes(),
-              /* numShardBits= */ -1,
-              /* strictCapacityLimit= */ false,
-              /* highPriPoolRatio= */ 0.5));
-
+  final BlockCache cache = own(new BlockCache());
   private final Filter bloom = own(new BloomFilter(10));
 
   /** The size of a table, from which those of memtables, levels and compactions follow. */

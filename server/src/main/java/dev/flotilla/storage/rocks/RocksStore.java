@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.io.Closer;
+import dev.flotilla.limits.Loan;
+import dev.flotilla.limits.TablesLoan;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.FolderLevel;
@@ -46,6 +48,7 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksStore.class);
   private static final Duration SWEEP_PERIOD = Duration.ofSeconds(20);
   private static final long MARK_PERIOD_MILLIS = 500;
+  private static final String TABLE_BYTES = "rocksdb.total-sst-files-size";
 
   /**
    * After a failed flush RocksDB resumes only once it is idle, and it takes a second to refuse each
@@ -227,7 +230,8 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
     FunctionCounter.builder(
             "flotilla.store.loop.read.bytes", resources.fetcher, Fetcher::loopBytesRead)
         .register(metrics);
-    gauge(metrics, "flotilla.store.table.bytes", "rocksdb.total-sst-files-size");
+    gauge(metrics, "flotilla.store.table.bytes", TABLE_BYTES);
+    gauge(metrics, "flotilla.store.cache.bytes", "rocksdb.block-cache-capacity");
     gauge(metrics, "flotilla.store.memtable.bytes", "rocksdb.size-all-mem-tables");
     gauge(
         metrics,
@@ -293,6 +297,17 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
         reclaiming.set(false);
       });
     }
+  }
+
+  /** Lets its cache grow with its tables, and gives the lender of what is left. Call it once. */
+  public Loan.Lender borrowFrom(Loan.Lender lender) {
+    TablesLoan loan = new TablesLoan(lender, resources.rocks.cache()::borrow);
+    resources.sweepThread.scheduleWithFixedDelay(
+        () -> loan.want(BlockCache.shortfall((long) ofAllSpaces(TABLE_BYTES))),
+        0,
+        SWEEP_PERIOD.toSeconds(),
+        SECONDS);
+    return loan;
   }
 
   /** The level that the folder had when the store was opened. */
@@ -377,15 +392,14 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
   }
 
   private void gauge(MeterRegistry metrics, String name, String property) {
-    Gauge.builder(
-            name,
-            () -> {
-              try {
-                return resources.rocks.db().getAggregatedLongProperty(property);
-              } catch (RocksDBException e) {
-                return Double.NaN;
-              }
-            })
-        .register(metrics);
+    Gauge.builder(name, () -> ofAllSpaces(property)).register(metrics);
+  }
+
+  private double ofAllSpaces(String property) {
+    try {
+      return resources.rocks.db().getAggregatedLongProperty(property);
+    } catch (RocksDBException e) {
+      return Double.NaN;
+    }
   }
 }
