@@ -232,7 +232,8 @@ enum PlantedBug {
   ROUND_USES_FILE(
       "routing/CatchUpRounds",
       "return log.map().fleet().quorums();",
-      "return new Quorums(List.of(Quorums.among(context.topology().with(Role.ROUTING))));"),
+      "return new"
+          + " Quorums(List.of(Quorums.among(context.topology().with(dev.flotilla.fleet.Role.ROUTING))));"),
   VOTERS_CHANGE_AT_ONCE("catalog/Quorums", "!published && voters.hasPrevious()", "false"),
   LARGE_REGION_KEEPS_ALL_VOTES("catalog/RegionalQuorum", "most == 1 ||", "true ||"),
   DRAINED_TOO_SOON(
