@@ -1,5 +1,8 @@
 package dev.flotilla.edge;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Maps;
 import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.Intake;
 import dev.flotilla.edge.query.Access;
@@ -14,6 +17,7 @@ import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.QueryPort;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +36,7 @@ public final class ClientLoop {
   private final NodeContext context;
   private final Bridge bridge;
   private final Budget budget;
+  private Map<Loop, ClientLoop> siblings = Map.of();
 
   /** One for each of {@code contexts}, whose loops serve clients. They share all limits. */
   public static List<ClientLoop> open(Edge edge, List<NodeContext> contexts) {
@@ -39,9 +44,13 @@ public final class ClientLoop {
     LargeMessageLimiter limiter =
         new LargeMessageLimiter(own::nanoTime, Runtime.getRuntime().availableProcessors());
     Budget.Pool pool = edge.budgetPool;
-    return contexts.stream()
-        .map(context -> new ClientLoop(context, edge, pool, limiter, contexts.size()))
-        .toList();
+    List<ClientLoop> all =
+        contexts.stream()
+            .map(context -> new ClientLoop(context, edge, pool, limiter, contexts.size()))
+            .toList();
+    Map<Loop, ClientLoop> byLoop = Maps.uniqueIndex(all, it -> it.context.loop());
+    all.forEach(it -> it.siblings = byLoop);
+    return all;
   }
 
   private ClientLoop(
@@ -57,6 +66,11 @@ public final class ClientLoop {
             : queries.deliveries.port.openOn(context.loop(), loops);
     this.meter = new QueryMeter(context);
     edge.meters.add(meter);
+  }
+
+  /** The same edge, as another of its loops sees it. Any thread may ask. */
+  public ClientLoop on(Loop loop) {
+    return requireNonNull(siblings.get(loop));
   }
 
   public Budget budget() {

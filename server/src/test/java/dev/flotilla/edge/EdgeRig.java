@@ -54,6 +54,7 @@ public final class EdgeRig {
                   node("sequencer", Role.CONTROL))));
   public final FakePeers peers = new FakePeers(world);
   public final Edge edge;
+  public final Api routes;
   public final Service api;
 
   /** Whether the account is over its limit, as a create hears it. */
@@ -63,7 +64,6 @@ public final class EdgeRig {
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
   private final QueryPort port = new QueryPort(context);
   private final ClientLoop ownLoop;
-  private final Api routes;
   private final HttpServer server;
 
   public EdgeRig() {

@@ -16,11 +16,13 @@ final class Clients implements AutoCloseable {
   private final EventLoopGroup group;
   private final List<EventLoop> loops;
   private final int connections;
+  private final int requestsPerSocket;
 
   /**
    * @param connections how many the threads may have open to one server, together
+   * @param requestsPerSocket how many one WebSocket may have under way
    */
-  Clients(int threads, int connections) {
+  Clients(int threads, int connections, int requestsPerSocket) {
     this.group =
         new MultiThreadIoEventLoopGroup(
             threads,
@@ -28,6 +30,7 @@ final class Clients implements AutoCloseable {
             EpollIoHandler.newFactory());
     this.loops = Streams.stream(group).map(EventLoop.class::cast).toList();
     this.connections = connections;
+    this.requestsPerSocket = requestsPerSocket;
   }
 
   List<EventLoop> loops() {
@@ -41,6 +44,10 @@ final class Clients implements AutoCloseable {
 
   int connectionsPerLoop() {
     return Math.ceilDiv(connections, loops.size());
+  }
+
+  int requestsPerSocket() {
+    return requestsPerSocket;
   }
 
   /** The index of the calling loop. Any other thread gets a random one. */

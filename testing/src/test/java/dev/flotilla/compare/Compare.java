@@ -76,6 +76,14 @@ final class Compare implements Callable<Integer> {
   int connections;
 
   @Option(
+      names = "--per-socket",
+      showDefaultValue = Visibility.NEVER,
+      description =
+          "A database gets another WebSocket when each has this many requests under way."
+              + " Turso's client sends at most 20.")
+  int requestsPerSocket = Integer.MAX_VALUE;
+
+  @Option(
       names = "--cores",
       defaultValue = "4",
       description = "For all of a system's processes. The client takes those after them.")
@@ -127,7 +135,7 @@ final class Compare implements Callable<Integer> {
     Table.printHead();
     for (int databases : sizes) {
       for (Contender contender : contenders) {
-        try (Clients clients = new Clients(threads, bound)) {
+        try (Clients clients = new Clients(threads, bound, requestsPerSocket)) {
           measure(contender, clients, databases);
         }
       }

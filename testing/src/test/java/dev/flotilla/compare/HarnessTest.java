@@ -68,7 +68,8 @@ final class HarnessTest {
           exchange.close();
         });
     server.start();
-    try (Clients clients = new Clients(1, 2)) {
+    try (Clients clients =
+        new Clients(/* threads= */ 1, /* connections= */ 2, /* requestsPerSocket= */ 1)) {
       JsonPort port = new JsonPort(clients, server.getAddress().getPort());
 
       // About 100 requests are due in 0.1 s, and the server needs at least a second for them.

@@ -20,7 +20,7 @@ final class HranaDatabase {
   private final Clients clients;
   private final String path;
   private final String token;
-  private final Map<JsonPort, HranaSocket> sockets = new ConcurrentHashMap<>();
+  private final Map<JsonPort, HranaSockets> sockets = new ConcurrentHashMap<>();
 
   HranaDatabase(Tenant tenant, Clients clients, String organization, String token) {
     this.tenant = tenant;
@@ -41,16 +41,21 @@ final class HranaDatabase {
         switch (via) {
           case HTTP ->
               post(edge, "null", execute(statement) + CLOSE).thenApply(it -> result(it, 0));
-          case WEBSOCKET -> socket(edge).execute(statement).thenApply(it -> it.path("result"));
+          case WEBSOCKET -> sockets(edge).execute(statement).thenApply(it -> it.path("result"));
           case BATCH -> transaction(edge, write, List.of(statement(Query.READ, id), statement));
           case INTERACTIVE -> converse(edge, write, statement(Query.READ, id), statement);
         };
     return result.thenApply(HranaDatabase::item);
   }
 
-  private HranaSocket socket(JsonPort edge) {
+  private HranaSockets sockets(JsonPort edge) {
     return sockets.computeIfAbsent(
-        edge, _ -> new HranaSocket(clients.loop(tenant.number()), edge, path, token));
+        edge,
+        _ ->
+            new HranaSockets(
+                clients.requestsPerSocket(),
+                count ->
+                    new HranaSocket(clients.loop(tenant.number() + count), edge, path, token)));
   }
 
   /** Gives the result of the last statement. */

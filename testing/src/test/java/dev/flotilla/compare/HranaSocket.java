@@ -27,10 +27,12 @@ import java.util.concurrent.CompletableFuture;
 final class HranaSocket extends SimpleChannelInboundHandler<TextWebSocketFrame> {
   private static final int HANDSHAKE_BYTES = 8 << 10;
 
+  private record Request(String statement, CompletableFuture<JsonNode> response) {}
+
   private final EventLoop loop;
   private final String token;
   private final CompletableFuture<Channel> greeted = new CompletableFuture<>();
-  private final Map<Integer, CompletableFuture<JsonNode>> unanswered = new HashMap<>();
+  private final Map<Integer, Request> unanswered = new HashMap<>();
   private int nextId;
 
   HranaSocket(EventLoop loop, JsonPort port, String path, String token) {
@@ -75,7 +77,7 @@ final class HranaSocket extends SimpleChannelInboundHandler<TextWebSocketFrame> 
   private void send(Channel channel, String statement, CompletableFuture<JsonNode> response) {
     String stream = "\",\"stream_id\":" + nextId;
     channel.write(request("open_stream" + stream));
-    unanswered.put(nextId, response);
+    unanswered.put(nextId, new Request(statement, response));
     channel.write(request("execute" + stream + ",\"stmt\":" + statement));
     channel.writeAndFlush(request("close_stream" + stream));
   }
@@ -101,12 +103,16 @@ final class HranaSocket extends SimpleChannelInboundHandler<TextWebSocketFrame> 
   @Override
   protected void channelRead0(ChannelHandlerContext context, TextWebSocketFrame frame) {
     JsonNode message = JsonPort.parse(frame.content());
-    if (message.has("error")) {
+    int id = message.path("request_id").asInt(-1);
+    if (unanswered.containsKey(id)
+        && message.path("error").path("code").asText().equals("OVERLOADED")) {
+      // As over HTTP, its wait and CPU count against the answer.
+      Request shed = unanswered.remove(id);
+      send(context.channel(), shed.statement(), shed.response());
+    } else if (message.has("error")) {
       throw new IllegalStateException(message.toString());
-    }
-    CompletableFuture<JsonNode> response = unanswered.remove(message.path("request_id").asInt(-1));
-    if (response != null) {
-      response.complete(message.path("response"));
+    } else if (unanswered.containsKey(id)) {
+      unanswered.remove(id).response().complete(message.path("response"));
     }
   }
 
@@ -123,7 +129,7 @@ final class HranaSocket extends SimpleChannelInboundHandler<TextWebSocketFrame> 
 
   private void fail(Throwable cause) {
     greeted.obtrudeException(cause);
-    unanswered.values().forEach(response -> response.completeExceptionally(cause));
+    unanswered.values().forEach(it -> it.response().completeExceptionally(cause));
     unanswered.clear();
   }
 }

@@ -24,6 +24,8 @@ import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -108,13 +110,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     if (plain != null) {
       plain.readFor(this, HttpServer.READS_PER_TURN);
     }
-  }
-
-  static HttpConnection afterMove(
-      HttpServer server, Channel channel, Patience patience, long readUpToNanos) {
-    HttpConnection moved = new HttpConnection(server, channel, /* admitted= */ true, patience);
-    moved.arrival = new Arrival(server.loop().nanoTime(), readUpToNanos);
-    return moved;
   }
 
   @Override
@@ -213,7 +208,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     patience.awaitRequest();
     resume();
     if (wasShortcut && isAtRest()) {
-      server.onMovable(this);
+      server.offerToMove(this, patience.requestAwaitedNanos(), this::leave);
     }
   }
 
@@ -226,9 +221,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
         && channel.isOpen();
   }
 
-  /** Leaves the channel, which must be at rest. */
-  void leave() {
+  /** Leaves the channel, which must be at rest. The result sets up its object on the next loop. */
+  private Consumer<HttpConnection> leave() {
+    long readUpToNanos = earliestArrivalNanos();
     state = State.MOVED;
+    stopReading();
+    return moved -> moved.arrival = new Arrival(moved.server.loop().nanoTime(), readUpToNanos);
+  }
+
+  private void stopReading() {
     channel.pipeline().remove(this);
     if (plain != null) {
       plain.stopReading();
@@ -345,13 +346,25 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       close();
       return;
     }
-    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
     pauseReading(false);
-    channel.pipeline().remove(this).addLast(new HttpServerCodec());
-    occupant = upgrade.take(channel, request.toHandshake());
-    if (plain != null) {
-      plain.stopReading();
-    }
+    channel.pipeline().addLast(new HttpServerCodec());
+    yieldTo((_, mover) -> upgrade.take(channel, request.toHandshake(), mover));
+  }
+
+  private void yieldTo(LoopMover.Successor successor) {
+    channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, false);
+    stopReading();
+    occupant = successor.take(server.loop(), this::offerOccupant);
+  }
+
+  private void offerOccupant(Supplier<LoopMover.Successor> leave) {
+    server.offerToMove(
+        this,
+        server.loop().nanoTime(),
+        () -> {
+          LoopMover.Successor successor = leave.get();
+          return moved -> moved.yieldTo(successor);
+        });
   }
 
   void timeOut() {

@@ -21,7 +21,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Serves the connections of one loop, and holds what they share. Use it on that loop only. */
@@ -109,26 +111,32 @@ public final class HttpServer {
     channel.pipeline().addLast(connection);
   }
 
-  /** The connection has been answered and holds nothing, so another loop could take it. */
-  void onMovable(HttpConnection connection) {
-    if (balance == null || stopping) {
-      return;
-    }
-    Patience patience = connection.patience();
-    NettyLoop target = balance.onAnswered(connection.member, patience.requestAwaitedNanos());
+  /**
+   * The connection has been answered and holds nothing, so another loop could take it.
+   *
+   * @param leave runs if one is to. Its result is given the connection's new object on that loop.
+   */
+  void offerToMove(
+      HttpConnection connection, long nowNanos, Supplier<Consumer<HttpConnection>> leave) {
+    NettyLoop target =
+        balance == null || stopping ? null : balance.onAnswered(connection.member, nowNanos);
     if (target == null) {
       return;
     }
     HttpServer next = requireNonNull(siblings.get(target));
     Channel channel = connection.channel();
-    long readUpToNanos = connection.earliestArrivalNanos();
     connections.remove(connection);
-    connection.leave();
+    Consumer<HttpConnection> onArrived = leave.get();
     moves.increment();
     Transit.move(
         channel,
         target,
-        () -> next.add(HttpConnection.afterMove(next, channel, patience, readUpToNanos)));
+        () -> {
+          HttpConnection moved =
+              new HttpConnection(next, channel, /* admitted= */ true, connection.patience());
+          next.add(moved);
+          onArrived.accept(moved);
+        });
   }
 
   /**

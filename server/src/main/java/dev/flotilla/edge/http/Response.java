@@ -27,7 +27,7 @@ public final class Response {
 
   /** Answers a handshake, and takes the connection over for another protocol. */
   public interface Upgrade {
-    Occupant take(Channel channel, FullHttpRequest handshake);
+    Occupant take(Channel channel, FullHttpRequest handshake, LoopMover mover);
   }
 
   private final HttpResponse head;

@@ -35,6 +35,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -100,17 +101,22 @@ final class Conversation implements SocketStream.Gate {
   /** The streams that have sent all the same, with how much they had been answered by then. */
   private final Map<SocketStream, Long> answeredBefore = new HashMap<>();
 
-  Conversation(
-      Limits limits, ClientLoop clientLoop, Budget budget, Address address, Queries.Caller caller) {
+  Conversation(ClientLoop clientLoop, Address address, Queries.Caller caller) {
+    this(clientLoop, address, caller, new Unread(clientLoop.context().loop()));
+  }
+
+  private Conversation(
+      ClientLoop clientLoop, Address address, Queries.Caller caller, Unread unread) {
+    Limits limits = clientLoop.context().limits();
     this.caller = caller;
     this.clientLoop = clientLoop;
-    this.budget = budget;
+    this.budget = clientLoop.budget();
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
     this.charge = new Charge(budget::holdRequest);
     this.unwritten = new Charge(budget::holdAnswer);
     this.decoded = new Charge(budget::holdRequest);
-    this.unread = new Unread(clientLoop.context().loop());
+    this.unread = unread;
     this.inFlight = new MessagesInFlight(clientLoop.context().loop());
     this.storedSql = new SocketSql(charge, limits.requestBytes());
   }
@@ -140,6 +146,31 @@ final class Conversation implements SocketStream.Gate {
         yield perform(id, operation)
             .exceptionally(thrown -> new ServerMessage.Failed(id, error(Failure.of(thrown))));
       }
+    };
+  }
+
+  /** Whether it has nothing to remember but its token and a little stored SQL. */
+  boolean isAtRest() {
+    return isGreeted()
+        && unclosed.isEmpty()
+        && cursors.isEmpty()
+        && refusedStreams.isEmpty()
+        && refusedCursors.isEmpty()
+        && !hasLostKeysOff
+        && inFlight.isIdle()
+        && storedSql.bytes() <= Budget.SMALL_BYTES;
+  }
+
+  /** Ends one that is at rest. The result goes on with it, and is called on the loop that does. */
+  Function<ClientLoop, Conversation> leave() {
+    Access granted = requireNonNull(access);
+    Map<Integer, String> texts = storedSql.texts();
+    end();
+    return next -> {
+      Conversation successor = new Conversation(next, address, caller, unread);
+      successor.grant(granted);
+      texts.forEach(successor.storedSql::store);
+      return successor;
     };
   }
 
@@ -272,12 +303,16 @@ final class Conversation implements SocketStream.Gate {
 
   private ServerMessage greet(String offered) {
     try {
-      access = clientLoop.authorize(offered, address);
-      List.of(charge, unwritten, decoded).forEach(it -> it.moveTo(tenant()));
+      grant(clientLoop.authorize(offered, address));
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }
     return new ServerMessage.HelloOk();
+  }
+
+  private void grant(Access granted) {
+    access = granted;
+    List.of(charge, unwritten, decoded).forEach(it -> it.moveTo(granted.tenant()));
   }
 
   private CompletableFuture<ServerMessage> perform(int id, SocketOperation operation) {

@@ -63,6 +63,10 @@ final class Inflow extends ChannelDuplexHandler {
     return unanswered > 0;
   }
 
+  boolean isAtRest() {
+    return !awaitsAnswers() && !isMidMessage() && !paused;
+  }
+
   /** The message that was arriving is whole, or never will be. */
   void endMessage() {
     intake = null;

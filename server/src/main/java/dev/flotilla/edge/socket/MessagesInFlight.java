@@ -44,6 +44,10 @@ final class MessagesInFlight {
     return ping.answered();
   }
 
+  boolean isIdle() {
+    return unanswered.isEmpty();
+  }
+
   /** A client may answer only the latest of several pings. */
   void onPong(long number) {
     while (!unanswered.isEmpty() && unanswered.element().number() >= number) {

@@ -87,6 +87,10 @@ final class Outflow extends ChannelOutboundHandlerAdapter {
     }
   }
 
+  boolean isAtRest() {
+    return !isFlushDue && putOff == null;
+  }
+
   /** No other reply is about to follow. */
   void stopWaiting() {
     if (putOff != null) {

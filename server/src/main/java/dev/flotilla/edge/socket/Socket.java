@@ -4,7 +4,9 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
+import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.http.Budget;
+import dev.flotilla.edge.http.LoopMover;
 import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.edge.http.StopPhase;
 import dev.flotilla.fleet.NodeContext;
@@ -34,6 +36,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +65,8 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** With this much for the client to take, its streams send no further pipeline. */
   private static final int BACKED_UP_BYTES = 1 << 20;
 
+  private final ClientLoop clientLoop;
+  private final LoopMover mover;
   private final NodeContext context;
   private final Budget budget;
   private final Channel channel;
@@ -92,13 +97,15 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private Loop.Timer watchdog;
 
   Socket(
-      NodeContext context,
-      Budget budget,
+      ClientLoop clientLoop,
       Channel channel,
       Encoding encoding,
-      Conversation conversation) {
-    this.context = context;
-    this.budget = budget;
+      Conversation conversation,
+      LoopMover mover) {
+    this.clientLoop = clientLoop;
+    this.context = clientLoop.context();
+    this.budget = clientLoop.budget();
+    this.mover = mover;
     this.channel = channel;
     this.encoding = encoding;
     this.conversation = conversation;
@@ -116,17 +123,41 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.watchdog = context.loop().schedule(PING_PERIOD, () -> keepAlive(PING_PERIOD));
   }
 
-  void start() {
+  Socket start() {
     conversation.inFlight.pingThrough(ping -> {
       if (mayPing()) {
         write(ping);
       }
     });
     outflow.install();
-    channel
-        .pipeline()
-        .addFirst(inflow)
-        .addLast(new Fragments(context.limits().requestBytes()), this);
+    channel.pipeline().addFirst(inflow).addLast(this);
+    return this;
+  }
+
+  private void onAnswered(int sizeBytes) {
+    inflow.countUnanswered(-1, -sizeBytes);
+    if (inflow.isAtRest()
+        && outflow.isAtRest()
+        && conversation.isAtRest()
+        && unwrittenBytes() == 0
+        && inbound.isDone()
+        && !closing
+        && !farewell.isDue()
+        && channel.isActive()) {
+      mover.offer(this::leave);
+    }
+  }
+
+  /** The decoder stays in the channel, with whatever it has of the next message. */
+  private LoopMover.Successor leave() {
+    closing = true;
+    watchdog.cancel();
+    channel.pipeline().remove(inflow).remove(outflow).remove(this);
+    Function<ClientLoop, Conversation> rest = conversation.leave();
+    return (loop, nextMover) -> {
+      ClientLoop next = clientLoop.on(loop);
+      return new Socket(next, channel, encoding, rest.apply(next), nextMover).start();
+    };
   }
 
   @Override
@@ -264,7 +295,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (unwrittenBytes() == 0) {
       activeNanos = context.loop().nanoTime();
     }
-    Runnable onAnswered = () -> inflow.countUnanswered(-1, -size);
+    Runnable onAnswered = () -> onAnswered(size);
     Supplier<ClientMessage> decode = () -> encoding.readMessage(bytes);
     if (inbound.isDone() && size <= Budget.SMALL_BYTES) {
       receive(decode, onAnswered);

@@ -2,7 +2,6 @@ package dev.flotilla.edge.socket;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.edge.ClientLoop;
-import dev.flotilla.edge.http.Budget;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.query.Address;
@@ -31,12 +30,10 @@ public final class SocketEndpoint {
 
   private final NodeContext context;
   private final ClientLoop clientLoop;
-  private final Budget budget;
 
   public SocketEndpoint(ClientLoop clientLoop) {
     this.context = clientLoop.context();
     this.clientLoop = clientLoop;
-    this.budget = clientLoop.budget();
   }
 
   /** Also one that a proxy has spoilt, so that its refusal can say how. */
@@ -63,20 +60,14 @@ public final class SocketEndpoint {
     String subprotocol = choose(request.list(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
     Encoding encoding = PROTOBUF.equals(subprotocol) ? new ProtobufEncoding() : new JsonEncoding();
     int maxBytes = context.limits().requestBytes();
-    return Response.upgrade((channel, head) -> {
+    return Response.upgrade((channel, head, mover) -> {
       WebSocketDecoderConfig frames =
           WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(maxBytes).build();
       new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
+      channel.pipeline().addLast(new Fragments(maxBytes));
       Conversation conversation =
-          new Conversation(
-              context.limits(),
-              clientLoop,
-              budget,
-              address,
-              Queries.Caller.onWebSocket(channel::isActive));
-      Socket socket = new Socket(context, budget, channel, encoding, conversation);
-      socket.start();
-      return socket;
+          new Conversation(clientLoop, address, Queries.Caller.onWebSocket(channel::isActive));
+      return new Socket(clientLoop, channel, encoding, conversation, mover).start();
     });
   }
 

@@ -48,6 +48,11 @@ final class SocketSql {
     }
   }
 
+  /** A copy. */
+  Map<Integer, String> texts() {
+    return Map.copyOf(texts);
+  }
+
   long bytes() {
     return storedBytes;
   }

@@ -43,7 +43,7 @@ public final class Transit extends ChannelInboundHandlerAdapter {
         context.fireUserEventTriggered(event.value);
       }
     }
-    context.pipeline().remove(this);
+    context.fireChannelReadComplete().pipeline().remove(this);
   }
 
   private void discard() {
