@@ -60,11 +60,12 @@ public final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, JoranException, InterruptedException {
+    BulkThreads.giveWay(); // The second compiler would take a third of a start on one core.
     forgetAddressesSoon();
     Crashes.watch();
     startLog();
     Node.start(fleet, name, dataDir.toAbsolutePath(), SHARED_MEMORY, markDir.toAbsolutePath());
-    BulkThreads.giveWay();
+    BulkThreads.giveWay(); // Now for the store's threads.
     HeapPrimer.start();
     if (AotCache.ofThisJvm().isPresent() && !AotCache.isInUse()) {
       LoggerFactory.getLogger(Node.class)
