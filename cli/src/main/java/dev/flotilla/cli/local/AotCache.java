@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The JDK's cache of linked classes and of the methods that run, with which a node starts sooner
- * and is slow for less long. It fits one build of the program and of the JDK, so it is made where
- * it is used, by a second JVM that records a {@link Rehearsal}.
+ * The JDK's cache of linked classes and of the profiles of the methods that run, with which a node
+ * starts sooner and is slow for less long. It fits one build of the program and of the JDK, so it
+ * is made where it is used, by a second JVM that records a {@link Rehearsal}.
  */
 record AotCache(Path file) {
   /** Where the launcher keeps the cache, whether or not there is one yet. */
@@ -85,9 +85,6 @@ record AotCache(Path file) {
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(option -> option.matches("(-XX:[+-]|-Xmx|--|-Dio\\.netty).*"))
         .forEach(command::add);
-    // This level records which methods run, but no profiles. With those, a node would optimise all
-    // that was hot here at once, when CPU is scarce. Now it waits for a method's 50,000th call.
-    command.add("-XX:TieredStopAtLevel=2");
     // JDK 25 can confuse two of the adapters that it saves, and then warns at every start.
     Collections.addAll(command, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTAdapterCaching");
     Collections.addAll(command, "-XX:AOTCacheOutput=" + next, "-Djava.io.tmpdir=" + work);
