@@ -322,3 +322,35 @@ It is not the default, since nobody has measured a warm region with it. That is 
 **A standing spare process** was the fourth cluster (commit f4583675, since reverted). Each host's spare rehearsed 6,000 queries, and then waited for its host's process to end. It held 441 to 462 MiB.
 After a crash of everything at 8,000 a second, 99% were answered from seconds 25, 24 and 25, with no wrong answer. At 1,000 a second over 300 databases it was second 3.
 The study's 1 s came from a longer rehearsal, at a load with more margin. This machine gave no figure without a spare, so the gain near the peak is not known. A ninth of the memory for that is not worth shipping.
+
+## On a machine that was idle
+
+**Problem.** The starved runs above left it open whether the even parts had made pauses and returns worse.
+Four clusters of `bin/load usual 5000:25 pause:8 slow:12 return:20 8000:10 crash:40` ran side by side, twice, on other cores each time. The AMD machine's cores waited 15 and 4 s for its host's, in runs of over 300 s.
+*Without the rule* has no even parts, no refusal after 250 ms and no shorter patience for a young node. No answer was wrong.
+
+| Each of two runs | e1f6b6b3, before the rule | With it (2eaa34fe) | Without it | With it, and a cache with profiles |
+|---|---|---|---|---|
+| Seconds to fill | 69; 59 | 68; 56 | 69; 54 | 60; 48 |
+| A read's p99 in the next 25 s, in ms | Refused; 3,365 | Refused; 1,291 | 7,967; 663 | 1,543; 250 |
+| Pause: the longest wait | 3,023; 2,270 | 2,340; 2,622 | 1,946; 2,004 | 3,268; 1,870 |
+| Slow host: queries refused | 218; 11 | 0; 0 | 0; 0 | 0; 0 |
+| Return: the worst 5 s | 44; 112 | 183; 72 | 124; 82 | 59; 99 |
+| Crash: 99% from second | Over 40; 26 | 37; 21 | Over 40; 38 | 36; 24 |
+| Queries that timed out in it, in thousands | 74; 4 | 9; 1 | 59; 30 | 5; 1 |
+
+**The rule was not the cause.** No query failed in any pause, kill or return, with it or without. The earlier failures came from the starved machine. It shortens a restart of everything, so it stays.
+The pauses had [another cause](failover.md#thousands-of-settlements).
+
+**The cache now has profiles.** They lost in two earlier tries, first to the backlog of the log and then to the backlog of queries. With both mended, they cost a restart nothing, and gain in the fill and just after it.
+A cache that was recorded on one core did as well on a busy Intel machine, once: a fill of 55 s against 59, a read's p99 of 217 ms against 458, and a restart of 20 s for both at 7,000 a second. Recording it took 89 s against 64.
+
+**The second compiler gives way from the start.** Its priority was lowered only once the node listened, and with profiles it has work from the first moment, most of it for code that only a start runs.
+
+| One host alone on a busy core, twice | Seconds until it listens | CPU seconds of the second compiler; the first; the main thread |
+|---|---|---|
+| As it was | 4.1; 4.1 | 1.5; 0.9; 1.4 |
+| **The second compiler gives way** | 2.8; 3.6 | 0.3; 1.0; 1.5 |
+| Both do | 4.6; 4.6 | 0.5; 0.5; 2.7 |
+
+What is left of a restart is CPU. In a host's first 24 s, the first compiler has 20% of the core, the second 12%, waking databases 14%, applying the log 8% and the main thread 6%. No method of ours has over 0.3% by itself.

@@ -42,6 +42,21 @@ The shard's number now picks a first successor, which has a head start of 25 ms 
 
 These are single runs, and other work landed between the two commits, some of it on admission.
 
+## Thousands of settlements
+
+**Problem.** In the busiest region, a paused host's databases waited over 3 s, although the elections took 0.8. That had been put down to survivors with no margin, and then to a new rule for refusals. Both guesses were wrong.
+
+A profile of the survivors, taken only during a pause, showed `ReceiptRing`. Every query that was under way at the silent leader is [settled](exactly-once.md), and each settlement read all of the shard's receipts on the new leader's loop.
+That took about 0.7 ms of cold code. A killed leader has few queries under way, and a paused one has all of 0.7 s. Earlier profiles were of kills.
+
+| Option | Verdict |
+|---|---|
+| An index that each write keeps | On paper. Every write would pay, on three replicas, for a search that comes once a failover. |
+| Each edge's highest number | On paper. The new leader's first write from that edge is higher than all that wait. |
+| Settle no read | On paper. Only the host knows that a statement does not write. |
+| **Each block sorts its attempts' hashes at its first search** | Chosen. A write pays one store, and the first search reads what each did before. |
+| Give a silent leader up after 4 ticks, not 7 | On paper. Hosts on shared machines stall for that long, and each needless election empties caches. |
+
 ## Soaks
 
 Three soaks on 22f6a317 kept to the faults that had failed seeds 61, 132 and 52, so they are not those runs again. The first two shared 8 cores, at a load average of 20. All passed.

@@ -32,3 +32,18 @@ For the slow host's own it was 10,000, 643 and 86 ms, and 1,431 of those queries
 The weight of a wait is now in proportion to it, from 1 at 100 ms to 10 at a second, which is a simpler rule. By arithmetic that saves up to a second, and it was not timed alone.
 Before that change, a host of one core at 4,500 queries a second gave its shards up 5 to 6 s after it lost its CPU. The share takes about 2 s to show, and the waits take as long to grow.
 The others' p99 cannot stay under 25 ms meanwhile, since a fifth of their queries enter at other edges than their own, the slow one among them.
+
+## Where a slow host's seconds went
+
+A trial build logged each reading and each heartbeat, on hosts of three cores at 20,000 queries a second.
+
+| Seconds after the busy processes began | |
+|---|---|
+| 1.2 | The share has fallen to 66%, and queries wait 360 ms. |
+| 2.2 to 2.9 | The shards have counted enough heartbeats. The starved loop sends one only every 200 ms, and queries now wait 1 to 2 s. |
+| 2.8 to 3.8 | They have been prepared and handed over. |
+
+So the largest part was counting, long after the case was clear. A wait now weighs by its square, with no bound, and one of a second hands every shard over at once. Under 200 ms nothing has changed.
+
+**The step is harsher than its name on a host of several cores.** That host had 13% of its cores, and not a third. Linux gives each session one weight, and the host's is spread over all of its cores, while each busy process has its own.
+By that rule a host of five cores keeps 9%. The step was left as it is.
