@@ -58,7 +58,7 @@ public final class BulkThreads {
     return ids;
   }
 
-  private static boolean isNamed(Path thread, Pattern names) {
+  static boolean isNamed(Path thread, Pattern names) {
     try {
       return names.matcher(Files.readString(thread.resolve("comm")).strip()).matches();
     } catch (IOException ended) {
