@@ -529,3 +529,10 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | Meter | Change |
 |---|---|
 | `bench site` | It took the round trip to a database's first site off every wait, even after the placer had moved it. So a tenth of the reads at the target counted as 0 ms. Once an answer comes in half of that trip, nothing more is taken off. It is stricter. |
+
+## The comparison's WebSockets and large databases
+
+| Meter | Change |
+|---|---|
+| `bin/compare`, the check after a measure | It read the first 50 rows of the first database. It now checks each row's count and label, and at the end does so in every large database. |
+| `bin/compare --via websocket` | A statement that gets `OVERLOADED` is sent again, as it is over HTTP, and its wait and CPU count against the answer. Before, it ended the run. Any other error still does. `--per-socket` is new, and off by default. |
