@@ -189,15 +189,16 @@ class ArchitectureTest {
         .check(PROGRAM);
   }
 
+  /** One of the files is the package's {@code package-info}. */
   @Test
-  void noPackageHasOverThirtyClasses() {
+  void noPackageHasOverThirtyFiles() {
     Map<String, Long> sizes =
         PROGRAM.that(JavaClass.Predicates.TOP_LEVEL_CLASSES).stream()
             .filter(type -> !type.getPackageName().startsWith("dev.flotilla.wire"))
             .filter(type -> !type.getSimpleName().equals("package-info"))
             .collect(groupingBy(JavaClass::getPackageName, counting()));
 
-    assertThat(Maps.filterValues(sizes, size -> size > 30)).isEmpty();
+    assertThat(Maps.filterValues(sizes, classes -> classes + 1 > 30)).isEmpty();
   }
 
   @Test

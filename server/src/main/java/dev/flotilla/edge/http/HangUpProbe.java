@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.runtime.netty.SocketQueues;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

@@ -9,6 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.netty.DirectSocket;
 import dev.flotilla.runtime.netty.LoopBalance;
+import dev.flotilla.runtime.netty.SocketQueues;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;

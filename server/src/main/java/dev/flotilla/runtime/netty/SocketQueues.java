@@ -1,4 +1,4 @@
-package dev.flotilla.edge.http;
+package dev.flotilla.runtime.netty;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -13,7 +13,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 
 /** What the kernel holds for a socket. Ask on its loop. Of a closed one, every answer is false. */
-final class SocketQueues {
+public final class SocketQueues {
   private static final long SIOCINQ = 0x541B;
   private static final long SIOCOUTQ = 0x5411;
   private static final MethodHandle IOCTL =
@@ -24,11 +24,11 @@ final class SocketQueues {
 
   private SocketQueues() {}
 
-  static boolean isAllRead(UnixChannel socket) {
+  public static boolean isAllRead(UnixChannel socket) {
     return isEmpty(socket, SIOCINQ);
   }
 
-  static boolean isAllAcknowledged(UnixChannel socket) {
+  public static boolean isAllAcknowledged(UnixChannel socket) {
     return isEmpty(socket, SIOCOUTQ);
   }
 
