@@ -202,6 +202,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The customer's run](customers-run.md)
 - [A thousand nodes, and the last run of forty sites](thousand-nodes.md)
 - [Where the time goes on forty sites](where-the-time-goes.md)
+- [What makes the slowest 1% on forty sites](starved-and-hot.md)
 - [The slowest 1% of a fleet](slowest-percent-of-a-fleet.md)
 - [The scale of earlier releases](scale-of-earlier-releases.md)
 - [The scale of release 0.5.0](scale-of-0.5.0.md)
