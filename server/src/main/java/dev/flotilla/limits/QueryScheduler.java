@@ -11,8 +11,8 @@ import dev.flotilla.runtime.Loop;
 import java.time.Duration;
 
 /**
- * Shares a loop among the tenants whose queries start on it. Use it on the loop only, but for
- * {@link #admits} and {@link #strainNanos}.
+ * Shares a loop among the tenants whose queries start on it. Use it on the loop only, but for the
+ * methods that say otherwise.
  *
  * <p>A query starts at once, unless this turn of the loop has had its slice of them. It then waits
  * in a {@link FairQueue}, which later turns serve. So turns stay short, and a database waits for
@@ -75,8 +75,14 @@ public final class QueryScheduler {
 
   private static final int BACKLOG = 64;
 
-  /** The joins of this long may come at once, as they do after a pause or a failover. */
+  /** The joins of this long may come at once, as they do after a pause. */
   private static final Duration PATIENCE = Duration.ofSeconds(8);
+
+  /**
+   * A failover's backlog is worked off in this time. A busy node uses its patience up much sooner,
+   * and would refuse its busiest database for what another node's failure has caused.
+   */
+  private static final long FAILOVER_NANOS = SECONDS.toNanos(2);
 
   /**
    * A node that is crowded as it starts cannot work off what has piled up during its outage. The
@@ -118,6 +124,8 @@ public final class QueryScheduler {
   /** The length of line at which an account is refused. Zero unless the loop is overloaded. */
   private volatile int share;
 
+  private volatile long failoverEndNanos;
+
   public QueryScheduler(Loop loop) {
     this(loop, /* loops= */ 1);
   }
@@ -129,6 +137,7 @@ public final class QueryScheduler {
   public QueryScheduler(Loop loop, int loops) {
     this.loop = loop;
     this.crowdSize = Math.clamp(2L * CROWD / loops, CROWD / 2, CROWD);
+    this.failoverEndNanos = loop.nanoTime();
     this.warmUp = new WarmUp(loop.nanoTime());
     this.crowd = new QueryCrowd(crowdSize, loop.nanoTime());
     this.doubleCrowd = new QueryCrowd(2 * crowdSize, loop.nanoTime());
@@ -164,6 +173,11 @@ public final class QueryScheduler {
     if (!warmUp.admitsCreate(account, loop.nanoTime())) {
       throw Code.OVERLOADED.because("the node has just started, and queries are waiting for it");
     }
+  }
+
+  /** No crowd counts as overload until the failover is over. Any thread may say so. */
+  public void onFailover() {
+    failoverEndNanos = loop.nanoTime() + FAILOVER_NANOS;
   }
 
   /** See {@link Strain}. Any thread may ask. */
@@ -220,7 +234,8 @@ public final class QueryScheduler {
   }
 
   private void updateShare(long nowNanos) {
-    if (crowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)) {
+    if (nowNanos - failoverEndNanos >= 0
+        && crowd.outlasts(patience(nowNanos), waiting.size(), nowNanos)) {
       share = Math.min(Math.ceilDiv(longest, 2), fairLength);
     } else if (share != 0) {
       share = 0;

@@ -283,6 +283,7 @@ public final class Node {
     Twins twins = new Twins(loop::nanoTime);
     network.onDialled(twins::onDialled);
     roles.describeWith(twins::describe);
+    roles.port().ifPresent(port -> network.onPeerLost(port::onPeerLost));
     roles.describeWith(sqlite::describe);
     Threads threads = new RealThreads();
     roles

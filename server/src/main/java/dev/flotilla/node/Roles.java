@@ -63,6 +63,7 @@ public final class Roles {
   private @Nullable Control control;
   private @Nullable Host host;
   private @Nullable Curtain curtain;
+  private @Nullable QueryPort port;
   private boolean stopping;
 
   private Roles(NodeContext context, Services services) {
@@ -101,6 +102,10 @@ public final class Roles {
 
   public Optional<Host> host() {
     return Optional.ofNullable(host);
+  }
+
+  Optional<QueryPort> port() {
+    return Optional.ofNullable(port);
   }
 
   public Optional<Replicas> replicas() {
@@ -168,6 +173,7 @@ public final class Roles {
     ShardClient shards = new ShardClient(context, directory);
     QuotaWatcher quotas = new QuotaWatcher(context, shards);
     QueryPort port = new QueryPort(context);
+    this.port = port;
     directory.start();
     quotas.start();
     if (replica != null) {

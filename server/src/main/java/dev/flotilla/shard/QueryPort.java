@@ -89,6 +89,15 @@ public final class QueryPort {
     }
   }
 
+  /** The queries and the shards of a node in this region are about to come here. */
+  public void onPeerLost(String peer) {
+    if (context.topology().isInService(peer)
+        && !context.topology().node(peer).isFarFrom(context.self())) {
+      scheduler.onFailover();
+      sideSchedulers.forEach(QueryScheduler::onFailover);
+    }
+  }
+
   public void ackWith(Followers replicas) {
     followers = replicas;
   }

@@ -62,6 +62,7 @@ final class Handlers {
   }
 
   final List<Consumer<String>> goneListeners = new ArrayList<>();
+  final List<Consumer<String>> lostListeners = new ArrayList<>();
   private final String self;
   private final MeterRegistry metrics;
   private final IntObjectMap<Served> served = new IntObjectHashMap<>();

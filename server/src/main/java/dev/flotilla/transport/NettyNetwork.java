@@ -119,6 +119,11 @@ public final class NettyNetwork implements Network {
     onDialled = listener;
   }
 
+  /** Names each node that can no longer be reached, before the calls to it fail. */
+  public void onPeerLost(Consumer<String> listener) {
+    handlers.lostListeners.add(listener);
+  }
+
   /** A sentence for each peer with whose release or level this node cannot run. */
   public Map<String, String> levelRefusals() {
     return Collections.unmodifiableMap(endpoint.handshake().levels.refusals());

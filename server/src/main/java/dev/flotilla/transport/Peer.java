@@ -232,6 +232,7 @@ final class Peer {
       trouble = reason;
       missedAtTick = watch.ticks();
       watch();
+      endpoint.handlers().lostListeners.forEach(listener -> listener.accept(name));
       links.values().forEach(link -> link.suspend(reason));
       redialSoon();
     }

@@ -293,6 +293,30 @@ class QuerySchedulerTest implements Loop {
   }
 
   @Test
+  void soIsAFailoversBacklogThoughAsLongAPauseIsNot() {
+    now += 700 * MILLI;
+    scheduler.onFailover();
+    offer(6, Duration.ofSeconds(3));
+    assertThat(greedy.refused + modest.refused).isZero();
+    assertThat(greedy.unsent).isZero();
+
+    now += 700 * MILLI;
+    offer(6, Duration.ofSeconds(3));
+    assertThat(greedy.refused).isPositive();
+  }
+
+  @Test
+  void aFloodIsRefusedAgainAfterAFailover() {
+    offer(19, Duration.ofSeconds(5));
+    scheduler.onFailover();
+    offer(19, Duration.ofSeconds(5));
+
+    assertThat(greedy.unsent).isZero();
+    assertThat(modest.refused).isZero();
+    assertThat(modest.longestWait).isLessThan(50 * MILLI);
+  }
+
+  @Test
   void aNewJvmIsWaitedFor() {
     greedy.serveNanos *= 10;
     modest.serveNanos *= 10;
