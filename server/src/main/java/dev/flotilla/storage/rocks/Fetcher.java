@@ -96,10 +96,14 @@ final class Fetcher implements AutoCloseable {
     return threads;
   }
 
-  /** RocksDB looks only in its memory, and gives no value if that does not settle it. */
+  /**
+   * RocksDB looks only in its memory. If that does not settle it, it gives no value, or an empty
+   * one if it is an index that is missing.
+   */
   boolean needsDisk(Space space, byte[] key) {
     Holder<byte[]> value = new Holder<>();
-    return rocks.db().keyMayExist(rocks.family(space), key, value) && value.getValue() == null;
+    return rocks.db().keyMayExist(rocks.family(space), key, value)
+        && (value.getValue() == null || value.getValue().length == 0);
   }
 
   @Override
