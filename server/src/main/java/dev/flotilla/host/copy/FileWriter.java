@@ -36,14 +36,18 @@ final class FileWriter {
     return pageCount - nextPage + 1;
   }
 
-  /** Takes the next {@code count} pages, which may still be on their way, and replicates them. */
-  CompletableFuture<Void> append(int count, CompletableFuture<ByteString> pages) {
+  /**
+   * Takes the next {@code count} pages, which may still be on their way, and replicates them. Gives
+   * the bytes that they take in the log.
+   */
+  CompletableFuture<Integer> append(int count, CompletableFuture<ByteString> pages) {
     nextPage += count;
-    CompletableFuture<CompletableFuture<Void>> proposed =
+    CompletableFuture<CompletableFuture<Integer>> proposed =
         lastProposed
             .thenCompose(_ -> pages)
             .thenCompose(this::encode)
-            .thenApply(part -> leader.replicate(part.command()));
+            .thenApply(
+                part -> leader.replicate(part.command()).thenApply(_ -> part.command().size()));
     lastProposed = proposed;
     return proposed.thenCompose(replicated -> replicated);
   }

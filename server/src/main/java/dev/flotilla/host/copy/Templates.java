@@ -192,7 +192,7 @@ public final class Templates implements LeaderFeature {
     return windows.open().whileTrue(() -> file.pagesLeft() > 0, () -> appendPart(content, file));
   }
 
-  private CompletableFuture<Void> appendPart(Content content, FileWriter file) {
+  private CompletableFuture<?> appendPart(Content content, FileWriter file) {
     if (leader.restrictions().isOutOfDisk()) {
       return failedFuture(Code.OVERLOADED.because("the shard is short of disk"));
     }

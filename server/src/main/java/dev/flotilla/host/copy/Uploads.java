@@ -91,16 +91,15 @@ public final class Uploads implements LeaderFeature {
     return turn.thenApply(_ -> takeInTurn(part))
         .exceptionallyCompose(leader::refuse)
         .thenCompose(stored -> stored)
-        .thenCompose(_ -> awaitBackup(part))
+        .thenCompose(loggedBytes -> awaitBackup(part, loggedBytes))
         .thenApply(_ -> Empty.getDefaultInstance());
   }
 
   /** The edge sends more only as parts are answered. The last one has committed. */
-  private CompletableFuture<?> awaitBackup(UploadPart part) {
-    int bytes = part.getPages().size();
-    return part.getFirst() + bytes / Page.BYTES > part.getPageCount()
+  private CompletableFuture<?> awaitBackup(UploadPart part, int loggedBytes) {
+    return part.getFirst() + part.getPages().size() / Page.BYTES > part.getPageCount()
         ? CompletableFuture.completedFuture(null)
-        : pace.after(leader.replica().appliedStamp().getPosition().getIndex(), bytes);
+        : pace.after(leader.replica().appliedStamp().getPosition().getIndex(), loggedBytes);
   }
 
   private boolean isEarly(UploadPart part) {
@@ -111,7 +110,8 @@ public final class Uploads implements LeaderFeature {
         && upload.file.nextPage() < part.getFirst();
   }
 
-  private CompletableFuture<Void> takeInTurn(UploadPart part) {
+  /** Gives the part's bytes in the log, which are few if its pages are mostly empty. */
+  private CompletableFuture<Integer> takeInTurn(UploadPart part) {
     leader.checkLeading();
     ObjectRecord record = leader.state().records.require(part.getRoute());
     long sequence = sequenceOf(record);
@@ -150,7 +150,10 @@ public final class Uploads implements LeaderFeature {
           }
         })
         // A delete that came first has made the log leave the part out.
-        .thenRun(() -> leader.state().records.require(part.getRoute()));
+        .thenApply(loggedBytes -> {
+          var _ = leader.state().records.require(part.getRoute());
+          return loggedBytes;
+        });
   }
 
   private void end(long sequence, Upload upload) {
