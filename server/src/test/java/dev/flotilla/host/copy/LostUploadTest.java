@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.OneDatabase;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.sqlite.Sqlite;
@@ -16,11 +17,12 @@ import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The call with an upload's last part gets no answer. */
+/** The call with an upload's last part gets no answer, or its leader changes. */
 class LostUploadTest extends OneDatabase {
   @TempDir private Path temporary;
 
@@ -50,6 +52,25 @@ class LostUploadTest extends OneDatabase {
     assertThat(world.awaitFailure(upload.finish()).code()).isEqualTo(Code.OUTCOME_UNKNOWN);
   }
 
+  @Test
+  @ExpectedToFail("parts sent")
+  void oneWhoseLeaderChangesGoesOnWhereItWas() {
+    Database target = rig.create();
+    AtomicInteger calls = new AtomicInteger();
+    Whereabouts handsOver =
+        new Whereabouts() {
+          @Override
+          public <T> CompletableFuture<T> call(Function<Route, CompletableFuture<T>> attempt) {
+            CompletableFuture<?> turn =
+                calls.incrementAndGet() == 2 ? rig.handOver("a") : completedFuture(null);
+            return turn.thenCompose(_ -> attempt.apply(target.getRoute()));
+          }
+        };
+    world.await(begin(target, handsOver, "CREATE TABLE u AS SELECT zeroblob(600000);").finish());
+
+    assertThat(calls).as("parts sent").hasValue(2);
+  }
+
   private CompletableFuture<String> upload(Database target, boolean isDelivered) {
     return begin(target, isDelivered).finish();
   }
@@ -70,6 +91,10 @@ class LostUploadTest extends OneDatabase {
                 });
           }
         };
+    return begin(target, losesFirstCall, "CREATE TABLE u AS SELECT 7 AS x;");
+  }
+
+  private Upload begin(Database target, Whereabouts whereabouts, String dump) {
     Upload upload =
         new Transfers(
                 world.context("test"),
@@ -78,8 +103,8 @@ class LostUploadTest extends OneDatabase {
                 Runnable::run,
                 temporary,
                 new FairPool(1 << 30))
-            .upload(rig.snapshot(target), "app", HostRig.GRANT, losesFirstCall);
-    world.await(upload.write(ByteString.copyFromUtf8("CREATE TABLE u AS SELECT 7 AS x;")));
+            .upload(rig.snapshot(target), "app", HostRig.GRANT, whereabouts);
+    world.await(upload.write(ByteString.copyFromUtf8(dump)));
     return upload;
   }
 }
