@@ -345,6 +345,9 @@ The pauses had [another cause](failover.md#thousands-of-settlements).
 **The cache now has profiles.** They lost in two earlier tries, first to the backlog of the log and then to the backlog of queries. With both mended, they cost a restart nothing, and gain in the fill and just after it.
 A cache that was recorded on one core did as well on a busy Intel machine, once: a fill of 55 s against 59, a read's p99 of 217 ms against 458, and a restart of 20 s for both at 7,000 a second. Recording it took 89 s against 64.
 
+In the busiest region there was one run of each, on an idle machine. Warm, at 65,000 a second, they were alike: 180 µs a query against 181, and a read's p99 of 15 ms for both.
+**In the first minute the run with profiles was the worse:** it refused 11,249 queries against 2,191. An earlier run without them refused 5,028 at half of the load, so we took that for noise, but it is not shown.
+
 **The second compiler gives way from the start.** Its priority was lowered only once the node listened, and with profiles it has work from the first moment, most of it for code that only a start runs.
 
 | One host alone on a busy core, twice | Seconds until it listens | CPU seconds of the second compiler; the first; the main thread |

@@ -57,6 +57,25 @@ That took about 0.7 ms of cold code. A killed leader has few queries under way, 
 | **Each block sorts its attempts' hashes at its first search** | Chosen. A write pays one store, and the first search reads what each did before. |
 | Give a silent leader up after 4 ticks, not 7 | On paper. Hosts on shared machines stall for that long, and each needless election empties caches. |
 
+| Longest wait of the paused host's databases, in ms | Before | With the index (with the cache's profiles in the first row, on both sides) |
+|---|---|---|
+| Hosts of three cores at 20,000 a second, on a busy Intel machine: a first pause; a later one | 1,385; 1,142 | 1,161; 802 |
+| The busiest region at 32,500 a second, on an idle machine, once each. The second run's nodes were a minute older, and had other changes too. | A p99 of 3,240, and 440 refused | 1,417 |
+
+## A failover is no overload
+
+With that mended, one pause in the region still gave 1,164 queries 429, although their databases were led elsewhere. One of five pauses on smaller hosts did the same, in a build that logged each loop's queue.
+All refusals that we read were of the hot database. Its host had the lost one's clients and backlog for 0.8 s, and a loop bears 8,000 arrivals while it is crowded. That was meant to last 8 s, and at 12,000 a second it lasts 0.7.
+
+| Option | Verdict |
+|---|---|
+| More patience, or a least time for every crowd | On paper. Each flood would then wait that long for its first 429, and leave a backlog at its clients. |
+| No refusal after a node wins a shard | On paper. That also follows a restart of everything, where refusing early is what helps. |
+| No refusal after a settlement | On paper. Time-outs cause those, so overload would switch its own cure off. |
+| **No refusal for 2 s after losing a node of the same region** | Chosen. It is a special rule, but the queue alone cannot show why it is long. |
+
+None of the next seven pauses failed a query. One in five before makes that weak evidence, and `QuerySchedulerTest` has the case itself.
+
 ## Soaks
 
 Three soaks on 22f6a317 kept to the faults that had failed seeds 61, 132 and 52, so they are not those runs again. The first two shared 8 cores, at a load average of 20. All passed.

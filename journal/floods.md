@@ -92,3 +92,20 @@ The same clusters then had a pause and a slow host at 32,500 a second, and **mis
 
 Elections are a quarter of a pause's cost there, and the rest is the backlog on two survivors with no margin. The others' refusals may have come from the new even parts, whose crowd then counted the hot database's own line.
 It no longer does. That cause was reasoned and has a unit test, and these steps were not run again.
+
+## With a generator that was not full
+
+Hosts of two cores left the generator enough. This is one run of `bin/load region --cores 2,2,2 --threads 4`, on 12 Intel cores of a busy machine, at d1e0d9c4 but for its rebase.
+The others sent 4,600 queries a second, and none failed. With no flood their reads' p99 was 6 ms.
+
+| Offered | The others' p99, in ms | The hot one's answers a second | A refusal's p50/p99, in ms | The generator's own p99, in ms |
+|---|---|---|---|---|
+| 20,000 | 27 | 19,631 | 5/11 | 1 |
+| 30,000 | 43 | 18,243 | 7/188 | 2 |
+| 40,000 | 36 | 22,116 | 76/224 | 1 |
+| 50,000 | 37 | 24,177 | 259/846 | 2 |
+| 70,000 | 52 | 28,626 | 1,387/2,939 | 14 |
+
+**Refusals are quick up to twice the peak, and not at three times.** There a host cannot even read and refuse all that is offered, so the excess waits for its client's connections. Only answering less would make room for it.
+
+For the pauses above, we later traced [two causes](failover.md#thousands-of-settlements), and neither was the even parts.

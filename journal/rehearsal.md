@@ -62,3 +62,9 @@ It now says so only when its own are back. On hosts of three cores at 16,000 a s
 **Preloading the databases that were hot.** A profile of the 0.5 s after each of two hand-overs gave the new leader's SQL workers, which do the wakes, 14 and 17% of the core. The compilers had 36 and 27%.
 A follower cannot keep a database's object or its pages, since it does not follow their versions. It could only open a connection, load the schema and fill the store's cache, which is under a third of a wake.
 So a preload would spare about 5% of a core for a second, for a new message and a second way to run SQL. As the clients come, the first compiler has 25% and tokens 4%.
+
+## On starved cores
+
+A tester's clients ignored `/ready` and stayed with a rebooted host, on cores at a load average of 90. In one run its loop stood still for up to 5 s during a rehearsal of 35 s, and some calls took 41 s.
+That did not come again. In the control, the longest waits after a reboot were 5.6 and 8.9 s with a rehearsal, and 2.4 to 6.1 s without.
+Ending a rehearsal at a stall of one second was written and passed its test, but was not kept: the cause of the stalls is not known, and most of the wait is a cold JVM's either way.

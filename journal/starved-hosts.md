@@ -47,3 +47,7 @@ So the largest part was counting, long after the case was clear. A wait now weig
 
 **The step is harsher than its name on a host of several cores.** That host had 13% of its cores, and not a third. Linux gives each session one weight, and the host's is spread over all of its cores, while each busy process has its own.
 By that rule a host of five cores keeps 9%. The step was left as it is.
+
+| The slow host's databases: p99 of the first 5 s in ms, on a busy Intel machine | Before | After |
+|---|---|---|
+| Three cores, 20,000 a second, with the cache's profiles on both sides | 3,389 | 2,552; 1,698 |
