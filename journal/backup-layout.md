@@ -108,7 +108,12 @@ On an idle machine of 32 cores, three fleets ran side by side on one disk, for a
 | Refill of 2.5 GB | 14, 10, 16 | 12, 11, 11 |
 | The drain after it | Over 90 | 36, 32, 31 |
 
-The gains of overlapping and of pacing were not measured apart, and no import of 10 GiB was tried. The drain is taken up [below](#drains).
+The gains of overlapping and of pacing were not measured apart. The drain is taken up [below](#drains).
+
+An import of 10.6 GB was tried twice, with 100 ms added to each put and the fleet's folders in memory. The backup was at most 5.7 and 5.0 s behind, for 413 and 290 s. But [neither import ended](bugs/import-starts-again.md). One of 3.2 GB took 66 s, with 5.0 s of lag.
+
+A file of empty pages showed that the pace counted the wrong bytes. Such pages take almost nothing in the log, so they never filled a segment, and the import waited for each round of the backup: it stored about 9 MB a second.
+The pace now counts bytes of the log, and 1.5 GB of such pages took 23 s in all. No test covers that.
 
 The cost at the peak was measured on an idle machine, with nodes on four cores, their folders in memory, and another fleet at work on other cores. In turn, no backup gave 34,032, 35,222 and 39,295 queries a second, and a bucket 33,672, 28,477 and 32,248.
 That is 8% between the medians, and 13% between the means. The p99s at 70% of each peak were 18, 101 and 122 ms against 23, 18 and 15. Where the time goes was not looked into.
@@ -135,8 +140,11 @@ A drain's log showed each move holding its turn for 2 to 4 s, of which it copied
 | Four | 12.2, 11.2, 10.6 | 16.2, 17.2, 18.2 |
 | Four; then eight; on a busy disk | 16.8; 16.2 | 19.3; 21.4 |
 | Four, with two awaited hashes at once; on a busy disk | 14.7, 13.1 | 17.2, 17.2 |
+| The same on an idle machine | 13.1, 11.2, 9.6 | 20.5, 17.2, 17.2 |
+| The same for 7 GB, with an import on other cores | 38.5 | 59.0 |
 
-Eight gained nothing, probably since each host hashed one shard at a time. The last row changes that, but was not run on an idle machine, so the aim of 1.5 times is not proven.
+Eight gained nothing, probably since each host hashed one shard at a time. Two at once did not help on an idle machine either: the drain took 1.54 to 1.79 times the refill, and 1.53 times at 7 GB. So the aim of 1.5 is missed.
+We had expected the fixed seconds of the reviews to matter less at 7 GB. They do, but each byte still takes longer than in a refill.
 With four, another account's p99 for writes during the drain rose from 12 or 13 ms to between 16 and 25. On the busy disk it was 30 to 70. That for reads stayed at 6 to 7 on the idle machine.
 
 ## A shard's size
