@@ -150,4 +150,4 @@ With four, another account's p99 for writes during the drain rose from 12 or 13 
 ## A shard's size
 
 The placer now counts a shard as no more than twice its tables. Counting the tables alone would have changed what `shard_bytes` means for every fleet, since ordinary data takes 0.62 of its size there.
-Leaving branches out of the choice of what to shed was not built: it needs each branch's own bytes, which nothing counts.
+Leaving branches out of the choice of what to shed was not built: it needs each branch's own bytes, which nothing counts. `LoadMeterTest` checks the count, but the study's 60 branches were not run again on real nodes.

@@ -49,7 +49,7 @@ In a test of RocksDB alone with a cache of 16 KiB, it did so for 1,977 of 2,000 
 
 A comparison on an idle machine before that fix gave p99s for reads of 16.1, 8.6 and 14.1 ms, against 6.9, 13.1 and 6.6 with the first two changes. It says little, since whichever version ran first after the drain was the slower.
 
-FINAL
+The last fix was not timed on an idle machine, so the goal of 12 ms is not shown. With the default caches, the same test gave 3.9 ms for reads and 6.1 for writes.
 
 **The loop still reads the disk,** so the aim of no such read is missed. `flotilla_store_loop_read_bytes_total` counts it. These are left:
 
@@ -89,6 +89,11 @@ The last meets the goal of 1.3, and halves the speed of every large import to sa
 
 An import of 3.2 GB with tables of 4 MiB peaked at 1.64 times. Two of 10.6 GB, which [failed](bugs/import-starts-again.md), peaked at 13.6 and 9.8 GB, where the data would take about 6.7.
 So the merges cost more than disk: level 0 reached 42 files there. The paced variant may be worth its price after all.
+
+## Databases of real sizes
+
+`bin/load sized 2000:20 2000:30 peak:10` ran once, on an idle machine with the fleet's folders in memory. It filled 2,000 databases in 123 s. Compactions then took half of each host's one core.
+The p99s for reads and writes were 163 and 192 ms in the first 20 s, and 7.4 and 9.4 in the next 30. The peak was 12,701 queries a second, with at most 3,182 MiB and no wrong answer.
 
 ## A database of 2 GB
 
