@@ -248,3 +248,60 @@ The loop costs the same. Workers cost 8 µs more, the sync thread 3 and the comp
 | A delete counts only its own database's activity, and not the shard's | Reasoned only. It would save 1% of the loop, but the deletes happen to spread out what would be one long pause each second. |
 | A cheaper search of the store's overlay | It is 8% of the protocol loop, which is 1% of a hot site. |
 | Halving the catalog's cost for each change | Not begun. It is 7% of a protocol loop here, at a thirteenth of the fleet's changes. |
+
+## The final code of 0.6.0
+
+This is 3d7ab919, with the command and steps of [Where it stands](#where-it-stands). Each run was a new cluster on the idle machine. 9219f978 did not take turns with it here. No answer was wrong.
+
+| p50/p99 in ms | Run 1 | Run 2 | Run 3 | Aim; goal |
+|---|---|---|---|---|
+| Seconds of CPU used; waited for the machine's host | 2,627; **725** | 2,361; **679** | 2,690; 20 | |
+| Answered | **84.1%** | **94.0%** | 100% | 99.99% |
+| Ordinary read | 23/177 | 14/94 | 4.8/12.0 | 25; 10 |
+| Hot read | 176/failed | 42/failed | 5.9/14.7 | 25; 10 |
+| Ordinary write | 52/434 | 25/124 | 6.4/17.0 | 35; 15 |
+| Hot write | 263/failed | 82/failed | 8.3/22.4 | 35; 15 |
+| Create to first answer | 237/1,009 | 126/407 | 38/70 | 120; 60 |
+| The largest host's resident memory, in MiB | **7,806** | **6,309** | 3,845 | |
+
+**So the aims held in one run of three, and no goal was met.** An hour earlier 8c12fd80 had the whole machine, and met every aim over 30 s: 11.8, 16.2, 20.1, 26.4 and 80 ms in the table's order.
+Counting the runs of 8adbf620, all four runs that had the machine met the aims, and all three that lost a fifth of it did not. The starved runs refused almost only the hot database's queries. Their memory was not explained.
+
+### Twice the load
+
+| Build; queries a second | Hot queries refused | Others refused | An ordinary read | Cores of each host | Protocol loops, % |
+|---|---|---|---|---|---|
+| 8c12fd80; 90,000 for 10 s | 4% | None | 6.6/60 | 4.5, 3.9, 4.3 | 76 |
+| 8c12fd80; 130,000 for 12 s | 44% | 0.2% | 30/199 | 5.0, 4.9, 4.8 | 71 to 87 |
+| 3d7ab919; 130,000 for 12 s | 56% | 0.2% | 19/173 | 4.7, 4.9, 4.7 | 79 to 82 |
+
+**The cores fill first,** at all three sites, and the protocol loops still have time left. Client loops take 57 to 60% of the CPU. At about 150 µs a query, twice the load needs 19.5 cores, and the sites have 15.
+
+### Collectors that do not pause
+
+Each was one run of 8c12fd80, with its heap touched at the start and an AOT cache of its own. Both lost time to the machine's host, so **their waits say nothing about pauses.**
+
+| | Seconds waited for the host | µs a query | An ordinary read | A hot read |
+|---|---|---|---|---|
+| G1, as shipped | 3 | 174 | 4.7/11.8 | 6.0/16.2 |
+| ZGC, with 3 GiB | 1,255 | 196 | 15/281 | 31/failed |
+| Generational Shenandoah | 313 | 193 | 6.6/37 | 11/128 |
+
+Starved runs of G1 cost as much more, so the CPU does not settle it either. G1 stays, and the question is open.
+
+### Hosts of one core, once more
+
+The [manual](../docs/reference/performance.md#three-small-hosts) has the runs, now with the load's own 36,000 databases. **The aim of no worse than 9219f978 is missed:** a query cost 1% less in the second minute, and 4% more in the third.
+In that minute the loop took 299 µs against 302, the workers 22 against 14, the sync thread 37 against 33, and the second compiler 13 against 10.
+
+**The first minute is worse.** The three new clusters refused 2,387, 6,736 and 2,048 of 300,000 queries, and a read's p99 was 3.8 s or more. The old ones refused none, with a p99 of 0.2 to 0.5 s.
+The new fill is 16 to 25 s shorter, so those nodes were younger. On Intel cores their compiler also took 124 µs a query in that minute, against 62, and 89 at 2eaa34fe, which has no profiles in its AOT cache. Neither cause was tested.
+
+Nothing was changed for these hosts. These guesses were looked at, in profiles on 12 Intel cores:
+
+| Guess | What was found |
+|---|---|
+| Compactions are a tenth of the cost. | They took 0 to 22 µs in spans of 30 to 60 s, mostly for the fill's tables. They took under 2 µs in the third minute of all six clusters above. |
+| Moving a new database's first write to a worker is the difference. | It adds 2.9% there, and takes 2.2% off the loop. |
+| Some part has grown. | No other function that both builds have grew by more than 1.3% of the whole, and the largest only moved between callers. |
+| TLS between nodes has calls to spare. | It is 7% of the loop, and four fifths of that is inside BoringSSL's own read and write. |

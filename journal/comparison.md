@@ -339,3 +339,21 @@ The command is in [the manual](../docs/reference/performance.md#each-interface).
 - The mixed variant follows the shared one in the same cluster, on warmer JVMs and beside 5,000 idle databases. `--schemas mixed` runs it alone.
 - The kernel's own threads, which do part of each fsync, are counted for nobody.
 - workerd's clients go straight to a process, so the one with the hottest databases is nearly full at 70% of the peak.
+
+## The final code of 0.6.0
+
+[The manual](../docs/reference/performance.md#each-interface) has 3d7ab919 through each interface, in turn with 9219f978, and one run beside PostgreSQL.
+
+| Over 9219f978 | Pair 1 | Pair 2 | Pair 3 |
+|---|---|---|---|
+| Seconds that the old run and the new waited for the machine's host | 191; 119 | 5; 2 | 2; 30 |
+| HTTPS | 3.6 | 2.2 | 2.9 |
+| [WebSockets](websocket-at-the-edge.md#what-a-statement-costs) | 3.1 | 2.3 | 2.4 |
+| 16 databases of 50 MB | 2.5 | 1.3 | 1.7 |
+
+The second pair had the quietest machine, and the lowest ratios. Spans of 3 s after 10 s of warm-up are short, and the compilers still had up to 20% of the CPU.
+
+**The large databases' gain is mostly a fairer load, and no change was made for them.** With four databases the client had been full, at 2.8 of its three threads. With room for the client, 9219f978 serves those four at 92,000 to 105,000 a second,
+because all are hot, and it already ran hot reads on its client loops. The final code was not run with four. With sixteen, a query costs more than in 9219f978 in the quiet pair, 125 µs against 109, and the gain is from using more cores.
+
+Every row of the large databases is now checked at the end, by one statement for each 10,000. That statement has run on Flotilla, and for small databases on PostgreSQL, but not on workerd.

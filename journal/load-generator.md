@@ -64,3 +64,38 @@ and the size of the burst only chooses who waits.
 
 On 2 cores the burst was not enough, because five JVMs' optimising compilers took both: the short fault run passed 1 time of 2,
 and 4 of 4 with only the quick compiler. `flotilla up` now chooses that when there is under half a core for each node.
+
+## The steps of `bin/load`
+
+| Step | What it measures, for a minute or for `:SECONDS` |
+|---|---|
+| A rate, or `N%` of the peak | The hosts' CPU over the queries answered, also by thread, and the waits. Reads of sleeping databases count with the others. |
+| `peak` | The highest rate that is held with 99.99% of the queries answered within a second, to within 9% |
+| `lifecycles` | The hosts' CPU for a lifecycle, at 200 a second with no other query |
+| `memory` | At the last rate, each minute's figures, and each host's resident memory and heap. *After collection* includes garbage in the old generation, and *live* is what its last cleaning left. `memory:3600` runs for an hour. |
+| `crash` | At the last rate, every node is killed and started. It prints the second from which 99% of each second's queries are answered, and the same for creates. |
+| `kill`, `pause`, `slow` | At the last rate, one host is killed, is paused, or keeps a third of its CPU. Its clients use the next edge until its `/ready` answers. It prints the waits and failures of the databases that the host led, of the others, and of all once it is back. `--hosts-per-site 2` makes six hosts. |
+| `return` | The same as `kill:15`, but it then watches for its own time. |
+| `upgrade` | At the last rate, each host is restarted cleanly, once the last one is ready. |
+| `flood=RATE` | The region's hot database gets that rate, and the others their last one. If the generator's own p99 is long, it is full, and needs more `--threads` or cores. |
+
+`--servers FOLDER` runs another checkout's nodes, and `--keep` leaves the cluster running for the next run. A host of one core compiles for some minutes, so take the first steps as a warm-up.
+
+## The other benchmarks
+
+| Command | What it times |
+|---|---|
+| `bin/flotilla bench cold-caches`, `mass-restart`, `big-tenant` | The central store's load when every edge or node restarts, or one account floods it |
+| `bin/flotilla bench overload`, `neighbours` | What is answered at twice the peak, and beside tenants that hog a node |
+| `bin/flotilla bench wakes` | A sleeping database's first query |
+| `bin/flotilla bench rolling-restart` | The waits while each node is stopped and started |
+| `bin/flotilla bench branches` | Creates, templates and branches |
+| `bin/flotilla bench moves` | The pause of a database that moves while it serves |
+| `bin/flotilla bench churn` | Disk use over an hour of branches and deletes |
+| `bin/flotilla bench turnover` | Creates and deletes in a catalog of millions |
+| `CatalogBenchmark`, in the server's tests | The CPU of the sequencer and of a routing replica for each change, among 40 sites |
+| `node e2e/measure/two-builds.mjs OLD NEW 15000` | [Each feature](every-feature.md) through Turso's clients, on two checkouts in turn |
+| `npm run wide`, `abuse` and `timings`, in `e2e` | Every interface with small and large inputs; reads beside abusive clients; restores, usage and dumps |
+
+`cold-caches`, `mass-restart`, `big-tenant` and `turnover` take `--catalog JDBC-URL`, and count the store's operations in PostgreSQL itself. Its server needs
+`shared_preload_libraries = pg_stat_statements`.

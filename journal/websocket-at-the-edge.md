@@ -52,7 +52,7 @@ offers was shortened.
 **Problem.** With reads and writes on client loops, HTTPS gained 1.6 times over 9219f978, and WebSockets seemed to gain nothing: 52,000 statements a second against 54,000.
 
 **That pair of runs could not show a gain.** Five nodes shared eight cores and used 6.7 of them. The client had three threads, and the one with the busiest database's socket was probably full.
-With 14 cores for the nodes and 16 for the client, 9219f978 stops at about 40,000 with half of those cores idle. But a statement also cost a third more than over HTTPS, where its three messages explain only a part.
+With 14 cores for the nodes and 16 for the client, 9219f978 stops at about 40,000 with five of those cores idle. But a statement also cost a third more than over HTTPS, where its three messages explain only a part.
 
 | % of the leader's client loops, on 12 Intel cores of a shared machine | Before | After | Change |
 |---|---|---|---|

@@ -166,3 +166,20 @@ The generator asks `/health`, so it used them meanwhile. A real load balancer wo
 | The generator is nearly full there too. | Its threads ran or waited for 84% of the time, and its lateness had a p99 of 1,630 ms at that site. | A cheaper client. Each thread also draws the whole fleet's arrivals. |
 | An ordinary site spends four to six times the limit. | Its client loops wake 7,600 times a second for 5,300 queries, and it sends 12,600 packets. | Fill few client loops first. Two sent a quarter fewer packets than four. |
 | Cold code after a restart | In its first 25 s, the compilers ran on 0.7 cores of each site and waited for 0.85 more. | |
+
+## What stands in the way on one machine
+
+These are of 3d7ab919, the final code of 0.6.0. [The region](busiest-region.md#the-final-code-of-060) and [the comparison](comparison.md#the-final-code-of-060) have the runs.
+
+| At the region's full load | Client loops | The protocol loop | SQL workers | Syncs | Compactions and checkpoints | The rest | All |
+|---|---|---|---|---|---|---|---|
+| µs for a query | 107 | 34 | 11 | 6 | 8 | 7 | 173 |
+
+| Obstacle | The measurement | What to try |
+|---|---|---|
+| The region has no slack. | It meets its aims with the whole machine, and refuses 6 to 16% when a fifth is withheld. At twice the load all 15 cores are full. | A cheaper query, or more cores at a site. No part of the client loops is large. |
+| A half-idle host pays for its many loops. | A query costs 148 µs at 45,000 a second, and 59 at the peak. | Fill few loops first. It was not built, since it would not help a full site. |
+| Pauses set the last few ms of a read's p99. | It is 12 ms against a goal of 10. Both runs with other collectors were spoilt by the machine's host. | Run them again on a quiet machine. |
+| TLS for clients is the JDK's. | Its engine is 11% of the client loops over HTTPS. BoringSSL's [closes both directions at once](bugs/edge-tls-half-close.md). | Pass records through the loop's own buffers, as links between nodes do. |
+| One WebSocket has one core. | [Other sockets now leave its loop](websocket-at-the-edge.md#sockets-that-leave-a-busy-loop), and a statement costs what it does over HTTPS. | Clients can open several. |
+| Hosts of one core have a flat profile, and warm up slowly. | A query costs 390 µs against a goal of 260, and 1 to 2% are refused in the first minute. | Time that minute with and without the AOT cache's profiles. |
