@@ -265,7 +265,7 @@ This is 3d7ab919, with the command and steps of [Where it stands](#where-it-stan
 | The largest host's resident memory, in MiB | **7,806** | **6,309** | 3,845 | |
 
 **So the aims held in one run of three, and no goal was met.** An hour earlier 8c12fd80 had the whole machine, and met every aim over 30 s: 11.8, 16.2, 20.1, 26.4 and 80 ms in the table's order.
-Counting the runs of 8adbf620, all four runs that had the machine met the aims, and all three that lost a fifth of it did not. The starved runs refused almost only the hot database's queries. Their memory was not explained.
+Counting the runs of 8adbf620, all four runs that had the machine met the aims, and all three that lost a fifth of it did not. The starved runs refused almost only the hot database's queries. Their memory doubled, within a budget of 18 GiB, and that was not explained.
 
 ### Twice the load
 
