@@ -193,6 +193,7 @@ Each file gives the state of things when it was written, under the names that th
 - [The simulator: what it runs, how it judges, and what it found](simulator.md)
 - [Checking the promises from outside](outside-checker.md)
 - [The last check of release 0.4.0](last-check.md)
+- [The last check of release 0.6.0](final-check.md)
 - [Where the manual disagreed with itself](manual-disagreements.md)
 - [Tests that were changed, and their review](changed-tests.md)
 - [The figures of the first release](first-release-figures.md)
