@@ -76,3 +76,39 @@ The last row has the shortest waits, and is what `LoopCores` now does. The scrip
 An earlier form of the rule peaked at 36,037 and 42,640 queries a second in `bin/load leader` on four cores of a busy machine, and 2eaa34fe at 39,200 between them. So the peak did not clearly change.
 
 These experiments took 28 core-hours.
+
+## The final code on forty sites
+
+Commit 14201f4c filled the fleet with 12 million databases in 537 s. It was then restarted with the final code, 3d7ab919, and warmed for three minutes. [The manual](../docs/operate/scale.md) has the method.
+**The result is worse than that of f8d2426b, and far worse at the target.** All 604,924,666 answers were right. Of the writes, 74,380,509 were confirmed and 106,449 in doubt, and usage counted 74,456,330.
+
+| | f8d2426b, at the brief's rates | The final code | f8d2426b, at the target | The final code |
+|---|---|---|---|---|
+| Queries answered | 99.999% | 99.991% | 99.86% | 97.29% |
+| A read: p50; p99 | 5.9; 212 | 10; 309 | 6.9; 848 | 17; failed |
+| A write | 9.2; 342 | 16; 358 | 13; 2,212 | 39; failed |
+| A new database | 59; 750 | 98; 815 | 86; 848 | 237; failed |
+| An empty request | 1.3; 81 | 2.3; 118 | 2.2; 77 | 4.8; 5,472 |
+| The generator's lateness | 0.1; 43 | 0.2; 122 | 0.1; 358 | 0.2; 23,986 |
+| Nodes' cores | 85 | 88 | 119 | 130 |
+| Cores that other guests took of a site | 1.2 | 1.8 | 0.65 | 1.1 |
+| Of the centre's machine | | 0.4 | 0.2 | 1.5 |
+| A routing replica's cores | 0.24 | 0.25 | 0.36 | 0.48 |
+| 99% answered after a restart of everything | 20 s | 26 s | | |
+
+**We cannot say how much of that is the machines.** They lost half again as much to other guests, and the routing replica cost a third more at the target. The meter is stricter too.
+But no older build ran on these machines, so a regression is not ruled out. The rule for the loop's core was never tried this far beyond a host's capacity.
+
+| Where the target's failures were | What the records show |
+|---|---|
+| One site had 27% of them. | It lost 3 cores and led nothing, and then got 31,000 to 48,000 queries a second. |
+| Three more had 27%. | They lost little, but were full at 11,000 to 18,000 of their own users' queries. Each was in a region with a starved host, and had probably taken its shards. |
+| A site that fell behind stayed behind for minutes. | Its generator's collector took half a core, it opened thousands of connections a second, and it sent up to 35 s late. So these waits are partly the generator's. |
+
+We had also given the generator's compiler a low priority, which was not rehearsed under such overload. It waited for a core through those spells, and may have lengthened them.
+A host hands a shard over if its follower has more CPU and short waits. It does not ask whether that follower has room for the shard's load, which is what we would try next.
+
+**The sequencer took 12,000 lifecycles a second** for 40 s, beside 125,000 queries, and its loop ran for 75% of the time. Over the last 35 s, 0.7% of the creates failed, nearly all with 429. So it has about twice the rate that once filled it, and little to spare.
+**A routing replica's cost is halved only in [the benchmark](cost-of-a-change.md).** On these fleets it went from 0.35 to 0.25 cores at 3,000 lifecycles a second, and from 0.50 to 0.36 or 0.48 at 6,000, with twice the databases. Its profile is flat, and nothing more was tried.
+
+**The checkers missed the first round of faults.** We gave them 25 s before the centre was cut off, and their set-up takes up to a minute, so both gave up. The faults were then repeated, closer together and with another lost site.
