@@ -103,7 +103,7 @@ But no older build ran on these machines, so a regression is not ruled out. The 
 |---|---|
 | One site had 27% of them. | It lost 3 cores and led nothing, and then got 31,000 to 48,000 queries a second. |
 | Three more had 27%. | They lost little, but were full at 11,000 to 18,000 of their own users' queries. Each was in a region with a starved host, and had probably taken its shards. |
-| A site that fell behind stayed behind for minutes. | Its generator's collector took half a core, it opened thousands of connections a second, and it sent up to 35 s late. So these waits are partly the generator's. |
+| A site that fell behind stayed behind for minutes. | Its generator's collector took half a core, it opened thousands of connections a second, and it sent over 30 s late. So these waits are partly the generator's. |
 
 We had also given the generator's compiler a low priority, which was not rehearsed under such overload. It waited for a core through those spells, and may have lengthened them.
 A host hands a shard over if its follower has more CPU and short waits. It does not ask whether that follower has room for the shard's load, which is what we would try next.
@@ -112,3 +112,13 @@ A host hands a shard over if its follower has more CPU and short waits. It does 
 **A routing replica's cost is halved only in [the benchmark](cost-of-a-change.md).** On these fleets it went from 0.35 to 0.25 cores at 3,000 lifecycles a second, and from 0.50 to 0.36 or 0.48 at 6,000, with twice the databases. Its profile is flat, and nothing more was tried.
 
 **The checkers missed the first round of faults.** We gave them 25 s before the centre was cut off, and their set-up takes up to a minute, so both gave up. The faults were then repeated, closer together and with another lost site.
+
+In that repeat the centre was away for 30 s and the region for 40. All 47,797,930 of the load's answers were right, and usage agreed. One checker was on neither side of the cut, and used all 40 edges. The other was inside the region, and used its five.
+So no edge was listed as stopped unless it had been killed. The restart was listed as lasting 10 s. All judges of safety passed, and **each checker failed on one call:**
+
+| Checker | Operations | The call |
+|---|---|---|
+| At all edges | 36,947 | A create got 503 after 3.6 s, where 3 s is promised, from an edge that was too far behind. It was sent 11 s after the restart. |
+| Inside the region | 33,513 | A write beside a restore in place got 504 after 0.4 s, "a file or a restore is being written to the database". That was 63 s after the restart, with no fault in its region. It was not diagnosed. |
+
+The lost site of the first round had its shards 116 s after its start, and the map after 217 s. The forty sites took 300 core-hours.
