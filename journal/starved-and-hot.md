@@ -98,6 +98,7 @@ Commit 14201f4c filled the fleet with 12 million databases in 537 s. It was then
 
 **We cannot say how much of that is the machines.** They lost half again as much to other guests, and the routing replica cost a third more at the target. The meter is stricter too.
 But no older build ran on these machines, so a regression is not ruled out. The rule for the loop's core was never tried this far beyond a host's capacity.
+Starved hosts gave 51 shards away in the target's ten minutes, against 44 before. A control run was asked for while the fleet still stood, but the request was read only after it had been given back.
 
 | Where the target's failures were | What the records show |
 |---|---|
