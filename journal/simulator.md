@@ -193,6 +193,46 @@ Eleven of seeds 910,000 to 911,499 and 920,000 to 922,499 failed. None lost a co
 |---|---|---|
 | 910854, 920467, 921366, 922177, 922401 | A fleet's only host served nothing without the centre. We read the first one's trace, and only the others' layouts. | The [known bug](bugs/lone-host-waits-for-centre.md) |
 | 920104 | An override raced an election, and the centre was then lost | [An open bug](bugs/healing-waits-for-centre.md), with a test |
-| 920183, 922455 | An override of a shard with one member marked creates that had got 504 as lost | One disk cannot show that nothing is lost. The runbook now says so. |
-| 911050, 910730 | A site was destroyed, and a second override was decided before the first had closed. The status then asked for a repeat, which the simulated operator does not make while a node is absent. We read only the first one's trace. | Probably the documented wait. Nobody has checked that the repeat ends it. |
-| 910748 | After a node had been suspended with its clock, a branch from a past time got 400, since a clock had jumped. The judge does not expect that in such runs. | A refusal that changes nothing. Whether the doubt was needed is not known. |
+| 920183, 922455 | An override of a shard with one member marked creates that had got 504 as lost | One disk cannot show that nothing is lost. The runbook now says so. No caller had seen those databases, and the audit passes once they are deleted. |
+| 911050, 910730 | A site was destroyed, and a second override was decided before the first had closed. The status then asked for a repeat, which the simulated operator does not make while a node is absent. We read only the first one's trace. | That guess was wrong: the second override did not matter. The heir had restarted, which is [an open bug](bugs/override-waits-after-heir-restarts.md). A repeat ends it in both seeds. |
+| 910748 | After a node had been suspended with its clock, a branch from a past time got 400, since a clock had jumped. The judge does not expect that in such runs. | A refusal that changes nothing. The first member to answer had restarted, which is [the case that was left](bugs/sleep-in-clock-comparison.md). It now has a test. |
+
+## New seeds before release 0.6.0
+
+**One seed gave a wrong answer,** and none lost a confirmed write. A model read the traces and gave the verdicts.
+
+| Kind of failure | Verdict | 2eaa34fe | ab9396b9 | 51739b29 | 3d7ab919, the final code |
+|---|---|---|---|---|---|
+| The first seed | | 1,000,000 | 1,100,000 | 1,300,000 | 2,000,000 |
+| Seeds that ran | | 6,000 | 2,910 | 5,430 | 30,000 |
+| Seeds that failed | | 10 | 5 | 11 | 57 |
+| A branch from the past lacked writes, in 2028142 | [A new, open bug](bugs/fast-clock-ages-an-answer.md) | | | | 1 |
+| An override raced an election, and the centre was lost, as in 2005954 | [A known bug](bugs/healing-waits-for-centre.md) | 2 | 2 | 2 | 21 |
+| It raced an earlier override in the same way, as in 2010660 | The same bug, with no test for this form | | | | 3 |
+| A lone host waited for the centre, as in 2000502 | [A known bug](bugs/lone-host-waits-for-centre.md) | 1 | 2 | 6 | 13 |
+| Its override was unfinished when the centre was lost, in 2020821 | A shard of one member names no heir. This form has no test. | | | | 1 |
+| An override asked for a repeat, as in 2001905 | [A new, open bug](bugs/override-waits-after-heir-restarts.md) | 4 | 1 | 1 | 8 |
+| An override marked an unconfirmed create as lost, as in 2000939 | [A documented limit](bugs/override-loses-unconfirmed-create.md) | 3 | | | 5 |
+| A restore got a needless 400 after a sleep, as in 2006124 | [An open bug](bugs/sleep-in-clock-comparison.md) | | | | 2 |
+| A replica rightly halted, and the judge missed the fork, as in 2016424 | A fault of the simulator | | | 1 | 3 |
+| The centre was lost in the instant of an override that the shard needed, in 1300166 | A fault of the simulator | | | 1 | |
+
+Sixty seeds with `--backups` were clean at ab9396b9. A further batch at 2eaa34fe was stopped uncounted, and its four failures were of these kinds.
+One verdict is tentative: in 2024831 a create was marked as lost with only one member absent. That member was the heir of an unfinished healing, a case that the runbook does not name.
+
+**A failed seed stops before its audit,** so it says nothing about losses. We therefore replayed each failure with a changed simulator, which is not committed. After a failed wait it brought the centre back, repeated the override or deleted the lost databases, as the runbook says.
+It required that no caller had seen a lost database, and then ran the whole audit. Every seed that had failed by a wait or a refusal passed that. The four halts and the wrong answer were not run to their ends.
+
+**The missed fork.** After a set-back, a leader applied an ordinary entry from its old disk at an index where a later term's first entry had been applied. `Histories` compares only the first entries of terms, so it saw no fork. Neither fault of the simulator is mended.
+
+### The testers' scripts
+
+The 196 scripts from earlier independent tests ran on real processes, on a busy machine. Six show known limits or expect an earlier design, and failed as expected on both commits.
+
+| Commit | Held | The others |
+|---|---|---|
+| 2eaa34fe | 187 | Two were outdated. The set-up of `wan-slow-failover` failed once for a reason that it did not record, and 30 more set-ups worked. |
+| 3d7ab919 | 190, with three replacements | None |
+
+Two scripts push without `accept_pushes`. One could not run, and the other held only because its push was refused, so both now set it.
+The third replacement keeps its stream open after `PRAGMA foreign_keys = OFF`. Like the original, it fails at 2d959ab8, before its bug's fix.
