@@ -357,3 +357,14 @@ In the busiest region there was one run of each, on an idle machine. Warm, at 65
 | Both do | 4.6; 4.6 | 0.5; 0.5; 2.7 |
 
 What is left of a restart is CPU. In a host's first 24 s, the first compiler has 20% of the core, the second 12%, waking databases 14%, applying the log 8% and the main thread 6%. No method of ours has over 0.3% by itself.
+
+## The final runs
+
+[The manual](../docs/reference/performance.md#faults-under-load) has the figures of 3d7ab919 beside 0.5.0. The machine's cores waited under 3 s for its host's in each round.
+Both musts for a cold fleet are still missed. The fourth clusters filled in 47 s against 71.
+
+**A young fleet refuses sooner than 0.5.0 did.** In the 25 to 30 s after the fill, a read's p99 was 1,258, 1,285, 468 and 557 ms, against 1,152, 787, 499 and 583.
+One of the four runs refused 329 queries, and three refused 32 to 100 creates. 0.5.0 refused none, and its nodes were 25 to 30 s older by then.
+The likely causes are that age, since only a node's first minute rations creates, and its patience of 2,000 arrivals in that minute. Neither was tested alone.
+
+The region's pause, slow host and flood were not run on the final code, for lack of time.
