@@ -11,4 +11,4 @@ The simulator showed it in one of 30,000 seeds. A branch for the time 5.625 s la
 So the answer seemed to be 20 ms ahead, and it bore out the leader's own fast count. The allowed error was 4 ms, since it covers the answer's way and not its age. The leader then added 20 ms to its right wall clock.
 The code of 0.5.0 is the same.
 
-No fix was tried. The allowed error should probably grow with an answer's age.
+**A try that was not landed.** The allowed error grew by a fifth of each answer's age. The tests of clocks passed, and so did a new one, which without it was 38 ms off. No seeds ran with it. On paper it could drop a true correction of under 200 ms while a member is silent.
