@@ -241,6 +241,9 @@ public final class AgreedClock {
     /** The most by which an answer's way, and rounding, may have falsified a reading. */
     private long errorMillis;
 
+    /** How many answers there were when most clocks last agreed. */
+    private int agreedAnswers = -1;
+
     Check(List<String> hosts) {
       this.hosts = hosts;
       this.majority = hosts.size() / 2 + 1;
@@ -285,7 +288,11 @@ public final class AgreedClock {
       List<Long> credible = onward.isEmpty() && all.size() == hosts.size() ? all : onward;
       Optional<CommitTime> agreed = agreedAmong(credible);
       if (agreed.isPresent()) {
-        settle(agreed.get(), own, 0);
+        // The same answers, aged by a monotonic clock whose rate may be off, would only be worse.
+        if (answers.size() > agreedAnswers) {
+          agreedAnswers = answers.size();
+          settle(agreed.get(), own, 0);
+        }
         noteOutvoted(times, agreed.get());
         if (majority > 1 && isOver) {
           reached = new Reading(credible.getFirst(), now);

@@ -111,6 +111,18 @@ class CommitClockTest {
     assertThat(settled()).isEqualTo(new CommitTime(before, wallMillis()));
   }
 
+  /** The silent member keeps the comparison open, and the fast clock ages the other's answer. */
+  @Test
+  void aFastMonotonicClockDatesNoCommitLate() {
+    world.machine("a").setClockRate(1.04);
+    world.await(clock.check(MEMBERS));
+    world.machine("c").pause();
+    world.await(clock.check(MEMBERS));
+    world.runFor(ofMillis(1_100));
+
+    assertThat(settled().earliestMillis()).isBetween(wallMillis() - 5, wallMillis() + 5);
+  }
+
   private void sleep() {
     world.machine("a").suspend();
     world.runFor(ofSeconds(60));
