@@ -206,7 +206,7 @@ Eleven of seeds 910,000 to 911,499 and 920,000 to 922,499 failed. None lost a co
 | The first seed | | 1,000,000 | 1,100,000 | 1,300,000 | 2,000,000 |
 | Seeds that ran | | 6,000 | 2,910 | 5,430 | 30,000 |
 | Seeds that failed | | 10 | 5 | 11 | 57 |
-| A branch from the past lacked writes, in 2028142 | [A new, open bug](bugs/fast-clock-ages-an-answer.md) | | | | 1 |
+| A branch from the past lacked writes, in 2028142 | [A new bug, fixed after these runs](bugs/fast-clock-ages-an-answer.md) | | | | 1 |
 | An override raced an election, and the centre was lost, as in 2005954 | [A known bug](bugs/healing-waits-for-centre.md) | 2 | 2 | 2 | 21 |
 | It raced an earlier override in the same way, as in 2010660 | The same bug, with no test for this form | | | | 3 |
 | A lone host waited for the centre, as in 2000502 | [A known bug](bugs/lone-host-waits-for-centre.md) | 1 | 2 | 6 | 13 |

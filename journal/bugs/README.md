@@ -12,7 +12,7 @@ Some of the files share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
-| [A fast monotonic clock dated commits late, and a branch from the past lacked confirmed writes](fast-clock-ages-an-answer.md) | `restores` | open | Seed 2028142 at 3d7ab919 | none |
+| [A fast monotonic clock dated commits late, and a branch from the past lacked confirmed writes](fast-clock-ages-an-answer.md) | `restores` | fixed | `CommitClockTest.aFastMonotonicClockDatesNoCommitLate` | none |
 | [An import of 10 GiB gets 503](import-starts-again.md) | An import may have `database_bytes` | open | `LostUploadTest.oneWhoseLeaderChangesGoesOnWhereItWas`, expected to fail | none |
 | [An override waits for a repeat if its heir restarts while a member is away](override-waits-after-heir-restarts.md) | An override finishes by itself | open | `OverrideCrashTest.oneThatLosesNothingEndsThoughItsHeirRestartsWhileAMemberIsAway`, expected to fail | none |
 | [A fleet's restore put a deleted database within a narrow token's prefix](recovered-copy-enters-prefix.md) | A narrow token sees nothing else | fixed | "puts no copy within the prefix" in `e2e/src/backup-recovery.test.ts` | Such a copy goes to the operator. |
