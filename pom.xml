@@ -6,7 +6,7 @@
 
   <groupId>dev.flotilla</groupId>
   <artifactId>flotilla</artifactId>
-  <version>0.6.0</version>
+  <version>0.7.0</version>
   <packaging>pom</packaging>
   <name>Flotilla</name>
   <description>A control plane and query router for millions of small SQLite databases.</description>

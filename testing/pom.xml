@@ -7,7 +7,7 @@
   <parent>
     <groupId>dev.flotilla</groupId>
     <artifactId>flotilla</artifactId>
-    <version>0.6.0</version>
+    <version>0.7.0</version>
   </parent>
   <artifactId>flotilla-testing</artifactId>
   <description>The fleet's simulator, the fault harness and the comparison with other systems. It is not shipped.</description>

@@ -1,6 +1,6 @@
 apiVersion: v2
 name: flotilla
 description: A fleet of replicated SQLite databases
-version: 0.6.0
-appVersion: 0.6.0
+version: 0.7.0
+appVersion: 0.7.0
 kubeVersion: ">=1.30.0-0"

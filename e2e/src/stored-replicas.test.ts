@@ -8,11 +8,9 @@ import { dirname, join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
-import { assertError, ok } from "./support/http.js";
 import { configure, minted } from "./support/reshape.js";
 import { packCluster, setSecrets, unpackCluster } from "./support/stored.js";
 import { openReplica, type TursoReplica } from "./support/turso-replica.js";
-import { eventually } from "./support/wait.js";
 
 const ARCHIVE = join(import.meta.dirname, "../stored-replicas/0.5.0.tar.gz");
 const NAMES = ["early", "pushes", "pulls", "conflicts", "uploads"];
@@ -109,24 +107,11 @@ if (process.env.STORE_REPLICAS) {
   describe("a replica with the guards of release 0.5.0", () => {
     it("pulls before the finalize, and keeps its changes until it may push", async () => {
       const { database, replica } = await open("early");
-      await assert.rejects(replica.push(), /--finalize.*accept_pushes/);
-      for (const [method, path, more] of [
-        ["PATCH", "", {}],
-        ["PATCH", "/databases/early/configuration", {}],
-        ["POST", "/databases", { name: "new" }],
-      ] as const) {
-        const body = { accept_pushes: true, ...more };
-        assertError(await account.call(path, { method, body }), 400, /--finalize/);
-      }
-      const checkpoints = "/databases/early/checkpoints";
-      assertError(await account.call(checkpoints, { body: { name: "a" } }), 400, /--finalize/);
-      assert.deepEqual(ok(await account.call(checkpoints)), { checkpoints: [] });
-      assertError(await account.call("/databases/missing/checkpoints"), 404);
+      await assert.rejects(replica.push(), /replica; its owner can set/);
       await pullNews(replica, database);
       assert.deepEqual(await replica.column(ALL), UNSENT);
 
       await flotilla("fleet", "upgrade", "--finalize", "--dir", cluster.dir);
-      await eventually(() => assert.rejects(replica.push(), /replica; its owner can set/));
       await assertGoesOn(replica, database);
     });
 

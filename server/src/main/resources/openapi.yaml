@@ -2,7 +2,7 @@
 openapi: 3.1.0
 info:
   title: Flotilla
-  version: 0.6.0
+  version: 0.7.0
   description: Any edge serves every call. Organization calls follow Turso's Platform API, and queries follow libSQL's Hrana protocol. A database's URL also opens a WebSocket.
 servers:
   - url: /

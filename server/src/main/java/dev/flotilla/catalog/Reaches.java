@@ -9,9 +9,6 @@ public final class Reaches {
   /** All of an account's databases. */
   public static final Reach WHOLE = Reach.getDefaultInstance();
 
-  /** An earlier node would ignore a reach. */
-  public static final int LEVEL = 6;
-
   private Reaches() {}
 
   public static Reach of(Group group) {

@@ -11,9 +11,6 @@ public final class Shards {
   /** From here on a placement has the membership with which its shard's last move ended. */
   public static final int SETTLED_LEVEL = 6;
 
-  /** From here on an override that may lose entries names its heir, and notes signs of a loss. */
-  public static final int NAMED_HEIRS_LEVEL = 6;
-
   /** Lower numbers are the usage ledger's. */
   public static final int FIRST_DATA_SHARD = 1_000;
 

@@ -39,8 +39,7 @@ public final class Twins {
     if (known == null || known.last.process == caller.process) {
       return;
     }
-    // Every process of release 0.5.0 has the number 0.
-    if (known.processBefore == caller.process && caller.process != 0) {
+    if (known.processBefore == caller.process) {
       String addresses = Stream.of(address, known.last.address).sorted().collect(joining(" and "));
       observedCommits.put(hello.getFrom(), new ObservedCommit(addresses, nanoTime.getAsLong()));
     }

@@ -33,8 +33,6 @@ import org.jspecify.annotations.Nullable;
  * object stops, it knows which requests can have changed nothing, and says so.
  */
 public final class DatabaseObject {
-  /** From this level on, {@link Code#SQLITE_INTERRUPT} may cross the network. */
-  private static final int INTERRUPT_LEVEL = 6;
 
   /** Three steps, the end of a generation, and the call that is told that there is no more. */
   private static final int CALLS_IN_SYNC = 5;
@@ -303,11 +301,9 @@ public final class DatabaseObject {
 
   /** Leaves a worker that cannot be interrupted to itself. */
   private void abandon(Request overdue) {
-    boolean edgesKnowCode = node.resources.context.level().get() >= INTERRUPT_LEVEL;
-    Code code = edgesKnowCode ? Code.SQLITE_INTERRUPT : Code.BAD_REQUEST;
     replies.failOrDoubt(
         overdue,
-        code.because(
+        Code.SQLITE_INTERRUPT.because(
             ("out of time; the limit on a request's running time is %s ms, and since its"
                     + " statement could not be interrupted, the request and its stream were"
                     + " dropped")

@@ -24,8 +24,6 @@ import java.time.Duration;
  * that this node still led when the request read. It belongs to the loop.
  */
 final class Replies {
-  /** From this level on, batons and receipts have an {@link AnswerDigest}. */
-  private static final int ANSWERS_LEVEL = 6;
 
   private final Resources node;
   private final OpenDatabase database;
@@ -83,10 +81,8 @@ final class Replies {
   void issueBaton(Request request, Stream stream) {
     if (stream.inTransaction) {
       stream.context = Batons.contextAfter(request.call.baton, request.requests);
-      if (node.context.level().get() >= ANSWERS_LEVEL) {
-        stream.answers =
-            AnswerDigest.after(Batons.answersOf(request.call.baton), request.connection.answer);
-      }
+      stream.answers =
+          AnswerDigest.after(Batons.answersOf(request.call.baton), request.connection.answer);
     } else if (stream.state.getStoredSqlCount() > 0) {
       stream.context = Batons.contextOf(stream.state.getStoredSqlMap());
     }

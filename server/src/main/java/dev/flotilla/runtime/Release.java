@@ -14,8 +14,8 @@ public record Release(String name, int oldestLevel, int newestLevel) {
    */
   public static final int FIRST_LEVEL = 4;
 
-  private static final int OLDEST_LEVEL = 5;
-  private static final int NEWEST_LEVEL = 6;
+  private static final int OLDEST_LEVEL = 6;
+  private static final int NEWEST_LEVEL = 7;
 
   public static final Release THIS =
       new Release(

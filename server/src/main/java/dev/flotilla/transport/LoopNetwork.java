@@ -8,8 +8,6 @@ package dev.flotilla.transport;
  * take any other call to the node's {@link Network}, so none waits for a handshake here.
  */
 public interface LoopNetwork {
-  /** The fleet's level from which there are such connections. */
-  int LEVEL = 6;
 
   /** The network of the node's own loop. */
   LoopNetwork NONE =

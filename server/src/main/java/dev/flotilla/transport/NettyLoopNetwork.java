@@ -59,9 +59,7 @@ final class NettyLoopNetwork implements LoopNetwork {
     if (usable(node) != null) {
       return true;
     }
-    if (endpoint.handshake().levels.current() >= LEVEL) {
-      onMissed(node, wayTo(node));
-    }
+    onMissed(node, wayTo(node));
     return false;
   }
 

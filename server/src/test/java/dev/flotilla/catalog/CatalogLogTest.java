@@ -35,7 +35,7 @@ class CatalogLogTest {
   private static final int SHARDS = 3;
   private static final int NAMES = 400;
 
-  private final World world = new World(1, Topologies.of("a"));
+  private final World world = new World(1, Topologies.of("a")).fromLevelFive();
   private final NodeContext context = world.context("a");
   private final SplittableRandom random = new SplittableRandom(1);
   private final TreeMap<Long, Entry> kept = new TreeMap<>();

@@ -69,6 +69,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
@@ -130,6 +131,15 @@ public final class HostRig {
   }
 
   HostRig(Path temporary, long objectMemoryBytes, Limits limits, List<String> hostsOfOtherShard) {
+    this(temporary, objectMemoryBytes, limits, hostsOfOtherShard, _ -> {});
+  }
+
+  HostRig(
+      Path temporary,
+      long objectMemoryBytes,
+      Limits limits,
+      List<String> hostsOfOtherShard,
+      Consumer<World> beforeBoot) {
     this.hostsOfOtherShard = hostsOfOtherShard;
     scratch = Scratch.in(temporary);
     List<String> names =
@@ -141,6 +151,7 @@ public final class HostRig {
             new Topology(
                 Stream.concat(nodes, Stream.of(node("test", Role.ROUTING, Role.CONTROL))).toList()),
             limits);
+    beforeBoot.accept(world);
     for (String name : names) {
       world.machine(name).boot(context -> startHost(context, temporary, objectMemoryBytes));
     }

@@ -10,6 +10,7 @@ import dev.flotilla.wire.raft.Members;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,7 +25,16 @@ public abstract class OneDatabase {
 
   @BeforeEach
   void start(@TempDir Path temporary) {
-    rig = new HostRig(temporary, objectMemoryBytes(), limits(), hostsOfOtherShard());
+    start(temporary, _ -> {});
+  }
+
+  /** Replaces the rig with one whose shards begin at level 5. */
+  public void startAgainAtLevelFive(Path temporary) {
+    start(temporary, World::fromLevelFive);
+  }
+
+  private void start(Path temporary, Consumer<World> beforeBoot) {
+    rig = new HostRig(temporary, objectMemoryBytes(), limits(), hostsOfOtherShard(), beforeBoot);
     world = rig.world;
     database = rig.create();
     rig.run(database, "CREATE TABLE t(v)");

@@ -28,16 +28,6 @@ class OverdueTest extends OneDatabase {
   void oneThatHasRunAwayIsAbandoned() {
     var failure = world.awaitFailure(sendOverdue(() -> {}));
 
-    assertThat(failure.code()).isEqualTo(Code.BAD_REQUEST);
-    assertThat(failure).hasMessageContaining("could not be interrupted");
-  }
-
-  @Test
-  void onceEveryEdgeKnowsTheCodeItGetsThatOfAnyOtherRequestOutOfTime() {
-    raiseLevel();
-
-    var failure = world.awaitFailure(sendOverdue(() -> {}));
-
     assertThat(failure.code()).isEqualTo(Code.SQLITE_INTERRUPT);
     assertThat(failure).hasMessageContaining("could not be interrupted");
   }
@@ -46,7 +36,7 @@ class OverdueTest extends OneDatabase {
   void theDatabasesOtherStreamsOutliveIt() {
     String baton = rig.run(rig.open(database, "CREATE TEMP TABLE mine (v)")).getBaton();
 
-    assertThat(world.awaitFailure(sendOverdue(() -> {})).code()).isEqualTo(Code.BAD_REQUEST);
+    assertThat(world.awaitFailure(sendOverdue(() -> {})).code()).isEqualTo(Code.SQLITE_INTERRUPT);
 
     rig.run(rig.query(database, "SELECT * FROM mine", INSERT).setBaton(baton));
     assertThat(rig.number(database, COUNT)).isOne();

@@ -346,9 +346,7 @@ final class Endpoint implements Network {
     @Override
     public boolean isOpen(String node) {
       itsLoop.checkOwner();
-      if (machine.context().level().get() < LEVEL
-          || !network.hasMachine(node)
-          || !network.link(machine, node).isBelievedToWork()) {
+      if (!network.hasMachine(node) || !network.link(machine, node).isBelievedToWork()) {
         misses.setCount(node, 0);
         return false;
       }

@@ -87,11 +87,18 @@ public final class Machine {
     fleetFile = file;
   }
 
-  /** Restarts it as another release. It stays down if that cannot run its folder's level. */
+  /** Starts a new machine as another release, so that a test can make that release's data. */
+  public void beginAs(Release other) {
+    markedLevel = 0;
+    restartAs(other);
+  }
+
+  /** Restarts it as another release. It stays down if its folder's level is too late for that. */
   public void restartAs(Release other) {
     crash();
-    if (other.runs(markedLevel)) {
+    if (markedLevel <= other.newestLevel()) {
       release = other;
+      markedLevel = Math.max(markedLevel, other.oldestLevel());
       restart();
     }
   }

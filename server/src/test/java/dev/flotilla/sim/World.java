@@ -4,6 +4,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -76,6 +77,12 @@ public final class World {
     for (Topology.Node node : topology.nodes()) {
       machines.put(node.name(), new Machine(this, node));
     }
+  }
+
+  /** Has its new machines begin at the level of release 0.5.0, from which they can be raised. */
+  public World fromLevelFive() {
+    machines().forEach(it -> it.beginAs(new Release("any", 5, Release.THIS.newestLevel())));
+    return this;
   }
 
   public Topology topology() {

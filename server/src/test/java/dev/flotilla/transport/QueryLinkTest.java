@@ -36,7 +36,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The connections of the loops beside a node's, on real sockets. */
 @Timeout(value = 90, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class QueryLinkTest {
-  private static final Release NEXT = new Release("next", 5, LoopNetwork.LEVEL + 1);
+  private static final int LEVEL = Release.THIS.oldestLevel();
+  private static final Release NEXT = new Release("next", LEVEL, LEVEL + 1);
   private static final BytesValue SMALL = BytesValue.of(ByteString.copyFromUtf8("small"));
 
   private final List<End> ends = new ArrayList<>();
@@ -65,7 +66,7 @@ class QueryLinkTest {
     }
 
     End(String name, int loops) {
-      this(name, loops, LoopNetwork.LEVEL, null);
+      this(name, loops, LEVEL, null);
     }
 
     Side side() {
@@ -135,8 +136,8 @@ class QueryLinkTest {
   @ParameterizedTest
   @CsvSource({"false, 0", "true, 0", "true, 20"})
   void bothEndsCallOnOneConnection(boolean usesTls, int addedMillis) throws IOException {
-    End a = new End("a", 1, LoopNetwork.LEVEL, usesTls ? TlsTest.issue("a", certificates) : null);
-    End b = new End("b", 1, LoopNetwork.LEVEL, usesTls ? TlsTest.issue("b", certificates) : null);
+    End a = new End("a", 1, LEVEL, usesTls ? TlsTest.issue("a", certificates) : null);
+    End b = new End("b", 1, LEVEL, usesTls ? TlsTest.issue("b", certificates) : null);
     a.node.loop.execute(() -> a.node.network.addRoundTrip("b", Duration.ofMillis(addedMillis)));
     b.node.loop.execute(() -> b.node.network.addRoundTrip("a", Duration.ofMillis(addedMillis)));
     BytesValue large = BytesValue.of(ByteString.copyFromUtf8("large".repeat(1 << 20)));
@@ -191,14 +192,10 @@ class QueryLinkTest {
   }
 
   @Test
-  void aPeerThatIsSeldomNeededIsNotDialledAndNoneIsBeforeTheLevel() throws InterruptedException {
-    End a = new End("a", 1, LoopNetwork.LEVEL - 1, null);
-    End b = new End("b", 1, LoopNetwork.LEVEL - 1, null);
+  void aPeerThatIsSeldomNeededIsNotDialled() throws InterruptedException {
+    End a = new End("a", 1);
+    End b = new End("b", 1);
     a.node.call("b", ECHO, SMALL).join();
-    for (int i = 0; i < 2 * NettyLoopNetwork.DEMAND; i++) {
-      assertThat(a.side().isOpen(b)).isFalse();
-    }
-    raise(a, LoopNetwork.LEVEL);
     for (int i = 1; i < NettyLoopNetwork.DEMAND; i++) {
       assertThat(a.side().isOpen(b)).isFalse();
     }
@@ -216,13 +213,13 @@ class QueryLinkTest {
     // The node's own connections cannot tell it first, because its loop is held up.
     CountDownLatch hasCalled = new CountDownLatch(1);
     a.node.loop.execute(() -> {
-      a.level.raise(LoopNetwork.LEVEL + 1);
+      a.level.raise(LEVEL + 1);
       Uninterruptibles.awaitUninterruptibly(hasCalled);
     });
-    await(() -> a.level.get() > LoopNetwork.LEVEL);
+    await(() -> a.level.get() > LEVEL);
     a.side().call(b, ECHO, SMALL).whenComplete((_, _) -> hasCalled.countDown()).join();
 
-    assertThat(b.side().levelsAtEchoes).containsExactly(LoopNetwork.LEVEL, LoopNetwork.LEVEL + 1);
+    assertThat(b.side().levelsAtEchoes).containsExactly(LEVEL, LEVEL + 1);
   }
 
   @Test
@@ -298,10 +295,6 @@ class QueryLinkTest {
     await(() -> a.links() + b.links() == 0);
 
     assertThat(a.side().call(b, ECHO, SMALL).join()).isEqualTo(SMALL);
-  }
-
-  private static void raise(End end, int level) {
-    CompletableFuture.runAsync(() -> end.level.raise(level), end.node.loop).join();
   }
 
   private static Failure failureOf(CompletableFuture<?> call) {

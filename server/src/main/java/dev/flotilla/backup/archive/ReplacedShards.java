@@ -12,7 +12,6 @@ import java.util.stream.Collectors;
  * that the catalog has published that era of the shard.
  */
 public record ReplacedShards(BlobStore place, String fleet) {
-  public static final int LEVEL = 6;
 
   public void mark(int shard, int era) {
     place.put(folder(), Point.nameOf(Point.position(era, shard)), new byte[0]);

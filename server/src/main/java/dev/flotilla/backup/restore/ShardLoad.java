@@ -7,7 +7,6 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
 import dev.flotilla.backup.archive.Point;
-import dev.flotilla.backup.archive.ReplacedShards;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
@@ -108,9 +107,6 @@ final class ShardLoad {
 
   /** It comes before the backup is read, so that a region that is only cut off stops soonest. */
   private void markIfReplaced(Backup backup) {
-    if (onLoop.get(() -> context.level().get()) < ReplacedShards.LEVEL) {
-      return;
-    }
     PlacementsQuery query = PlacementsQuery.getDefaultInstance();
     try {
       onLoop

@@ -210,8 +210,7 @@ public final class DatabaseCommands {
             .setCreatedAtMillis(births.millis());
     if (create.hasSeed()) {
       database.setSeed(create.getSeed());
-      if (group.getName().equals(create.getSourceGroup())
-          && epoch.context.level().get() >= Reaches.LEVEL) {
+      if (group.getName().equals(create.getSourceGroup())) {
         database.getSeedBuilder().setParentInGroup(true);
       }
       long seedMillis = create.getSeed().getRevision().getTimeMillis();

@@ -240,14 +240,12 @@ public final class Overrides {
     String likelyHeir = copies.heir(accepted);
     Placement before = copies.placement();
     Placement.Builder decided = copies.inNextEra(accepted, epoch.context.loop().wallMillis());
-    boolean isOfLevel = epoch.context.level().get() >= Shards.NAMED_HEIRS_LEVEL;
-    if (isOfLevel && !accepted.getHeals() && found.showsNoLoss()) {
+    if (!accepted.getHeals() && found.showsNoLoss()) {
       decided.setIntactSinceEra(
           before.hasIntactSinceEra() ? before.getIntactSinceEra() : Shards.wholeSinceEra(before));
     }
     // A lone disk could not show that the consent is spent, and a founding needs the sequencer.
-    if (accepted.getHeals()
-        || (isOfLevel && accepted.getCountedOnCount() > 1 && !accepted.getFoundsEmpty())) {
+    if (accepted.getHeals() || (accepted.getCountedOnCount() > 1 && !accepted.getFoundsEmpty())) {
       copies.nameHeir(decided, epoch.log.last().getSequence() + 1);
     }
     return publish(decided)

@@ -8,23 +8,19 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.usage.Standing;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The management API. Use it on the loop only. A call throws a failure for bad arguments, and
  * otherwise reports through its future.
  */
 public final class Management {
-  private static final int ACCEPT_PUSHES_LEVEL = 6;
 
   private final Loop loop;
-  private final FleetLevel level;
 
   private final AdminToken adminToken;
   private final Tokens tokens;
@@ -50,7 +46,6 @@ public final class Management {
       Quotas quotas) {
     SequencerClient sequencer = new SequencerClient(context, reads.shards().directory());
     this.loop = context.loop();
-    this.level = context.level();
     this.adminToken = adminToken;
     this.tokens = tokens;
     this.quotas = quotas;
@@ -88,25 +83,6 @@ public final class Management {
     }
     throw Code.FORBIDDEN.because(
         "this call needs the organization's API token, and not one for queries");
-  }
-
-  /** Throws if a call sets {@code accept_pushes} while some node may not know that field. */
-  public void checkPushSetting(@Nullable Boolean acceptPushes) {
-    if (Boolean.TRUE.equals(acceptPushes)) {
-      checkLevel(ACCEPT_PUSHES_LEVEL, "accept_pushes");
-    }
-  }
-
-  /** Throws while some node may not know what {@code field} asks for. */
-  public void checkLevel(int needed, String field) {
-    if (!hasLevel(needed)) {
-      throw Code.BAD_REQUEST.because(
-          field + " can be used once the operator has run `flotilla fleet upgrade --finalize`");
-    }
-  }
-
-  public boolean hasLevel(int needed) {
-    return level.get() >= needed;
   }
 
   /** The name of a monthly quota that the account has used up, by what this edge last heard. */

@@ -3,7 +3,6 @@ package dev.flotilla.host.history;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.flotilla.pages.ClockDoubts;
-import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.pages.ClockDoubt;
@@ -12,8 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The format in which a host keeps its clock doubts below level 6, where no shard's log can hold
- * them. A later level only reads it.
+ * The format in which a host kept its clock doubts below level 6, where no shard's log could hold
+ * them.
  */
 final class LevelFiveDoubts {
   private static final byte[] KEY = "wrong_clocks".getBytes(UTF_8);
@@ -27,15 +26,5 @@ final class LevelFiveDoubts {
       spans.add(ClockDoubts.span(bytes.getLong(), bytes.getLong(), bytes.getLong()));
     }
     return ClockDoubts.NONE.with(spans);
-  }
-
-  static void write(Store store, ClockDoubts doubts) {
-    ByteBuffer bytes = ByteBuffer.allocate(doubts.spans().size() * 3 * Long.BYTES);
-    for (ClockDoubt span : doubts.spans()) {
-      bytes.putLong(span.getFromMillis()).putLong(span.getUntilMillis());
-      bytes.putLong(span.getErrorMillis());
-    }
-    store.write(new Batch().put(Space.STORE, KEY, bytes.array()));
-    store.sync();
   }
 }

@@ -114,9 +114,6 @@ final class OutsideClocks {
       if (Math.abs(thenMillis - widest.outsideMillis)
           < Math.abs(thenMillis - widest.insideMillis)) {
         ended = doubts().closedAt(nowMillis);
-        if (context.level().get() < ClockDoubts.LEVEL) {
-          LevelFiveDoubts.write(context.store(), ended);
-        }
       }
     }
     dispute = null;

@@ -8,7 +8,6 @@ import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
-import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.shard.AgreedClock;
 import dev.flotilla.shard.ShardClient;
@@ -30,10 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class HostUsageGate implements UsageGate {
   private static final String DATABASE = "database";
   private static final String ORGANIZATION = "organization";
-  private static final int ACCEPT_PUSHES_LEVEL = 6;
 
   private final Loop clock;
-  private final FleetLevel level;
   private final AgreedClock calendar;
   private final long fleetMillis;
   private final Quotas quotas;
@@ -43,7 +40,6 @@ public final class HostUsageGate implements UsageGate {
       NodeContext context, ShardClient shards, Quotas quotas, AgreedClock calendar) {
     this.calendar = calendar;
     this.clock = context.loop();
-    this.level = context.level();
     this.fleetMillis = context.limits().requestMillis();
     this.quotas = quotas;
     this.rates = new RateLimits(context, shards);
@@ -121,14 +117,11 @@ public final class HostUsageGate implements UsageGate {
         || (standing != null && standing.getAcceptPushes())) {
       return null;
     }
-    String remedy =
-        level.get() < ACCEPT_PUSHES_LEVEL
-            ? "once the operator has run `flotilla fleet upgrade --finalize`, its owner can set"
-            : "its owner can set";
     return Code.BLOCKED.because(
-        ("this database accepts no pushes, so the changes stay in the replica; %s accept_pushes on"
-                + " it or on its organization, as with `flotilla db config %s --accept-pushes`")
-            .formatted(remedy, database.getName()));
+        ("this database accepts no pushes, so the changes stay in the replica; its owner can set"
+             + " accept_pushes on it or on its organization, as with `flotilla db config %s"
+             + " --accept-pushes`")
+            .formatted(database.getName()));
   }
 
   @Override

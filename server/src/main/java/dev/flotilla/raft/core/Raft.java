@@ -36,7 +36,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,6 @@ public final class Raft {
   public record Node(
       String name,
       long incarnation,
-      IntSupplier level,
       IntConsumer outdateEarlierDisks,
       Tuning tuning,
       RandomGenerator random,
@@ -69,8 +67,6 @@ public final class Raft {
   private record Outgoing(String to, RaftMessage message, boolean afterSync) {}
 
   public static final int FORMAT = 2;
-
-  private static final int UNSURE_LEVEL = 6;
 
   private static final Logger LOG = LoggerFactory.getLogger(Raft.class);
 
@@ -623,9 +619,7 @@ public final class Raft {
         .setTerm(term())
         .setLife(life())
         .setStateless(condition == Condition.ABSENT)
-        .setUnsure(
-            hardState.isUnsure()
-                || (role instanceof Recovering && node.level().getAsInt() >= UNSURE_LEVEL));
+        .setUnsure(hardState.isUnsure() || role instanceof Recovering);
   }
 
   void send(String to, RaftMessage.Builder message) {

@@ -209,11 +209,8 @@ class ApiTest {
   }
 
   @Test
-  void aTokenWithForeignKeysOffIsMintedOnlyOnceEveryNodeKnowsIt() {
+  void aTokenWithForeignKeysOffTellsTheHostSo() {
     String mint = DATABASES + "/my--app/auth/tokens?foreign_keys=off";
-    assertThat(wire.call("POST", mint, token("api"), "").message()).contains("finalized");
-
-    rig.edge.context().level().raise(6);
     String jwt = wire.call("POST", mint, token("api"), "").json().get("jwt").asText();
     assertThat(wire.call("POST", "/v2/pipeline", jwt, EMPTY).status()).isEqualTo(200);
     assertThat(rig.peers.queries.getFirst().getGrant().getForeignKeysOff()).isTrue();

@@ -5,7 +5,6 @@ import static dev.flotilla.host.HostRig.OTHER_SHARD;
 import static dev.flotilla.host.HostRig.SHARD;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.catalog.Reaches;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
@@ -23,6 +22,7 @@ import dev.flotilla.wire.usage.BreakdownQuery.Order;
 import dev.flotilla.wire.usage.DatabaseUsage;
 import dev.flotilla.wire.usage.Leftover;
 import dev.flotilla.wire.usage.PeriodQuery;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -284,8 +285,9 @@ class BillingTest extends OneDatabase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void andSaysThatItLeavesOutWhatWasDeletedBeforeIdsWereKept(boolean isFolded) {
-    assertThat(world.context("a").level().get()).isLessThan(Reaches.LEVEL);
+  void andSaysThatItLeavesOutWhatWasDeletedBeforeIdsWereKept(
+      boolean isFolded, @TempDir Path temporary) {
+    startAgainAtLevelFive(temporary);
     rig.delete(written(rig.createIn("apps", "earlier"), 5));
     Database moved = new MoveRig(rig).move(written(rig.createIn("apps", "later"), 2), OTHER_SHARD);
     passHours(1);

@@ -6,7 +6,6 @@ import dev.flotilla.raft.log.Entries;
 import dev.flotilla.raft.log.Log;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.raft.log.RaftKeys;
-import dev.flotilla.runtime.Release;
 import dev.flotilla.sim.MemoryStore;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
@@ -207,7 +206,6 @@ final class RaftTest {
         new Raft.Node(
             "a",
             incarnation,
-            Release.THIS::newestLevel,
             _ -> {},
             Tuning.DEFAULT,
             new SplittableRandom(1),

@@ -24,7 +24,6 @@ final class ConfirmationsTest {
 
   ConfirmationsTest() {
     rig.world.network().setLatency((_, _) -> 100_000);
-    rig.world.context("a").level().raise(LoopNetwork.LEVEL);
     rig.runSeconds(5);
     loop = rig.machine("a").newLoop().loop();
     LoopNetwork network = rig.world.context("a").network().openOn(loop);

@@ -49,7 +49,7 @@ public record Globe(int regions, int sitesPerRegion, int nodesPerSite, int hotRe
   /** The same, on nodes that run only the levels of another release. */
   public Fleet bootAs(long seed, Release release) {
     Fleet fleet = switchOn(seed, Set.of(), Limits.DEFAULT);
-    fleet.world().machines().forEach(it -> it.restartAs(release));
+    fleet.world().machines().forEach(it -> it.beginAs(release));
     return awaitFounding(fleet);
   }
 

@@ -103,7 +103,6 @@ public final class AccountApi {
   }
 
   private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
-    management.checkPushSetting(body.acceptPushes());
     UpdateAccount change =
         UpdateAccount.newBuilder()
             .setAccount(account.account())

@@ -85,9 +85,6 @@ public final class ApiTokenApi {
     if (scopes == null && !isNullOrEmpty(body.group())) {
       throw Code.BAD_REQUEST.because("a token for a \"group\" needs \"scopes\"");
     }
-    if (scopes != null || body.prefix() != null || lifetime.isPresent()) {
-      management.checkLevel(Reaches.LEVEL, "an API token's scopes, group, prefix or expiration");
-    }
     return reach(account, body)
         .thenCompose(reach ->
             tokens.create(

@@ -1,7 +1,5 @@
 package dev.flotilla.edge.api.rest;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Scope;
@@ -10,10 +8,8 @@ import dev.flotilla.edge.api.route.Endpoint;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
-import dev.flotilla.edge.manage.CheckpointCalls;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.pages.Page;
-import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.wire.copy.CheckpointList;
 import dev.flotilla.wire.pages.Checkpoint;
 import java.util.List;
@@ -43,7 +39,8 @@ public final class CheckpointApi {
   }
 
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
-    return calls()
+    return management
+        .checkpoints()
         .create(account, call.get("name"), body.name(), call.deadline())
         .thenApply(made -> ApiJson.object("checkpoint", view(made)));
   }
@@ -54,30 +51,19 @@ public final class CheckpointApi {
             all -> ApiJson.object("checkpoints", all.stream().map(CheckpointApi::view).toList()));
   }
 
-  /** Below their level there are none. A leader that has reached it says so before it answers. */
   private CompletableFuture<List<Checkpoint>> all(Claims.Api account, String database) {
-    if (management.hasLevel(VolumeCheckpoints.LEVEL)) {
-      return calls().list(account, database).thenApply(CheckpointList::getCheckpointsList);
-    }
     return management
-        .databases()
-        .describe(account, database)
-        .thenCompose(_ ->
-            management.hasLevel(VolumeCheckpoints.LEVEL)
-                ? all(account, database)
-                : completedFuture(List.of()));
+        .checkpoints()
+        .list(account, database)
+        .thenApply(CheckpointList::getCheckpointsList);
   }
 
   private CompletableFuture<?> delete(Claims.Api account, ApiCall call) {
     String name = call.get("checkpoint");
-    return calls()
+    return management
+        .checkpoints()
         .delete(account, call.get("name"), name, call.deadline())
         .thenApply(_ -> ApiJson.object("checkpoint", name));
-  }
-
-  private CheckpointCalls calls() {
-    management.checkLevel(VolumeCheckpoints.LEVEL, "checkpoints");
-    return management.checkpoints();
   }
 
   private static ObjectNode view(Checkpoint checkpoint) {

@@ -35,7 +35,6 @@ import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabase;
 import dev.flotilla.edge.manage.RestoreCalls;
 import dev.flotilla.limits.QueryScheduler;
-import dev.flotilla.pages.VolumeCheckpoints;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Configuration;
@@ -108,9 +107,6 @@ public final class DatabaseApi {
   private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
 
-  /** An earlier host would copy the rows too. */
-  private static final int SCHEMA_ONLY_LEVEL = 6;
-
   private final Management management;
   private final Databases databases;
   private final RestoreCalls restores;
@@ -160,7 +156,6 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> create(Claims.Api account, ApiCall call, Create body) {
-    management.checkPushSetting(body.acceptPushes());
     NewDatabase wanted =
         new NewDatabase(
             body.name(),
@@ -227,9 +222,6 @@ public final class DatabaseApi {
         Stream.of(seed.name(), seed.value()).filter(Objects::nonNull).distinct().toList();
     Optional<Instant> at = Optional.ofNullable(seed.timestamp()).map(Fields.Time::instant);
     boolean schemaOnly = Boolean.TRUE.equals(seed.schemaOnly());
-    if (schemaOnly) {
-      management.checkLevel(SCHEMA_ONLY_LEVEL, "seed.schema_only");
-    }
     return switch (seed.type()) {
       case "database" -> {
         if (names.size() != 1) {
@@ -237,7 +229,7 @@ public final class DatabaseApi {
         }
         yield Optional.of(
             new NewDatabase.Source(
-                names.getFirst(), at, checkpoint(seed.checkpoint()), schemaOnly));
+                names.getFirst(), at, Optional.ofNullable(seed.checkpoint()), schemaOnly));
       }
       case "database_upload" -> {
         if (!names.isEmpty() || at.isPresent() || seed.checkpoint() != null || schemaOnly) {
@@ -248,13 +240,6 @@ public final class DatabaseApi {
       default ->
           throw Code.BAD_REQUEST.because("a seed's type must be database or database_upload");
     };
-  }
-
-  private Optional<String> checkpoint(@Nullable String name) {
-    if (name != null) {
-      management.checkLevel(VolumeCheckpoints.LEVEL, "checkpoints");
-    }
-    return Optional.ofNullable(name);
   }
 
   /** Zero for never. */
@@ -282,7 +267,7 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<Response> list(Claims.Api account, ApiCall call, String parentId) {
-    Reach reach = Filters.reach(management, account, call);
+    Reach reach = Filters.reach(account, call);
     DatabaseList list =
         new DatabaseList(
             (after, limit) -> databases.list(account, reach, parentId, after, limit),
@@ -342,7 +327,7 @@ public final class DatabaseApi {
             account,
             name,
             new NewDatabase.Source(
-                source, at, checkpoint(body.checkpoint()), /* schemaOnly= */ false),
+                source, at, Optional.ofNullable(body.checkpoint()), /* schemaOnly= */ false),
             call.deadline(),
             call.request().sender()::isWaiting)
         .thenApply(_ -> ApiJson.object("database", name));
@@ -365,7 +350,6 @@ public final class DatabaseApi {
   }
 
   private CompletableFuture<?> configure(Claims.Api account, ApiCall call, Settings body) {
-    management.checkPushSetting(body.acceptPushes());
     ChangeDatabase.Builder change =
         ChangeDatabase.newBuilder()
             .setLimits(

@@ -39,12 +39,6 @@ public final class MintApi {
       EndUserFields.@Nullable SignIn signIn,
       @Nullable List<@Nullable String> changes) {}
 
-  /** An earlier host would let a token for tables store an operation. */
-  private static final int END_USERS_LEVEL = 6;
-
-  /** An earlier node would refuse such a token, or run its statements with the keys on. */
-  private static final int KEYS_OFF_LEVEL = 6;
-
   private final NodeContext context;
   private final Management management;
   private final JwksOrigins jwksOrigins;
@@ -90,7 +84,6 @@ public final class MintApi {
       }
       return forDatabase(account, call, terms, claims -> claims);
     }
-    management.checkLevel(END_USERS_LEVEL, "user tokens and app keys");
     if ((user != null && signIn != null) || terms.tableRules() != null || terms.foreignKeysOff()) {
       throw Code.BAD_REQUEST.because(
           "give only one of \"user\", \"sign_in\", \"fine_grained_permissions\" and"
@@ -134,14 +127,7 @@ public final class MintApi {
             call.parameter("authorization", "full-access"), call.parameter("expiration", "never"));
     return switch (call.parameter("foreign_keys", "on")) {
       case "on" -> terms;
-      case "off" -> {
-        if (context.level().get() < KEYS_OFF_LEVEL) {
-          throw Code.BAD_REQUEST.because(
-              "a token cannot have foreign_keys=off until the operator has finalized the fleet's"
-                  + " upgrade");
-        }
-        yield terms.withForeignKeysOff();
-      }
+      case "off" -> terms.withForeignKeysOff();
       default -> throw Code.BAD_REQUEST.because("foreign_keys must be on or off");
     };
   }

@@ -64,7 +64,7 @@ public final class UsageApi {
 
   private CompletableFuture<?> ofAccount(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
-    Reach reach = Filters.reach(management, account, call);
+    Reach reach = Filters.reach(account, call);
     if (!Reaches.isWhole(reach)) {
       return breakdown(query(account, reach, period).setLimit(1))
           .thenApply(found -> ApiJson.object("organization", sum(found, reach, period)));
@@ -80,7 +80,7 @@ public final class UsageApi {
   private CompletableFuture<?> ofGroup(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
     String group = Names.check("a group's name", call.get("group"));
-    Reach reach = Filters.reach(management, account, call);
+    Reach reach = Filters.reach(account, call);
     return breakdown(query(account, reach, period).setGroup(group).setLimit(1))
         .thenCompose(found ->
             found.getFirstCount() > 0 || found.hasFolded()
@@ -128,7 +128,7 @@ public final class UsageApi {
   private CompletableFuture<?> byDatabase(Claims.Api account, ApiCall call) {
     Period period = Period.of(call);
     int limit = call.limit(MAX_LISTED);
-    Reach reach = Filters.reach(management, account, call);
+    Reach reach = Filters.reach(account, call);
     BreakdownQuery.Builder query =
         query(account, reach, period).setOrder(order(call)).setLimit(limit + 1);
     call.parameter("group").ifPresent(account.powers()::checkWithin);
@@ -153,7 +153,7 @@ public final class UsageApi {
 
   private CompletableFuture<?> slowest(Claims.Api account, ApiCall call) {
     String database = call.parameter("database").map(it -> Names.check("database", it)).orElse("");
-    Reach reach = Filters.reach(management, account, call);
+    Reach reach = Filters.reach(account, call);
     return management
         .bills()
         .slowest(Period.ALWAYS.query(account), reach, database, call.limit())

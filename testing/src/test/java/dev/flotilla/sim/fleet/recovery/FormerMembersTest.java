@@ -45,7 +45,7 @@ class FormerMembersTest {
       Edge edge = shard.fleet.edge(shard.client);
       Deadline now = new Deadline(edge.context().loop());
       assertThat(shard.world.await(edge.management().fleet().finalizeUpgrade(now)).getLevel())
-          .isEqualTo(6);
+          .isEqualTo(Release.THIS.newestLevel());
       shard.runSeconds(5);
 
       assertThatTheyRetire(shard, old, /* areCutOff= */ true);
