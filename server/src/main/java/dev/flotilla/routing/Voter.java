@@ -114,6 +114,7 @@ final class Voter {
       knownOld = KnownOld.ofCatalog(context.store());
     }
     log.raiseFloor(peers.best());
+    context.store().outdateEarlierDisks(KnownOld.CATALOG);
     save(
         Promise.newBuilder()
             .setEpoch(Math.max(epoch, promised()))

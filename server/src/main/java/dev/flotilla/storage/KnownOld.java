@@ -18,9 +18,15 @@ import java.util.Set;
  * earlier one.
  */
 public final class KnownOld {
+  /** Stands for the routing replica's catalog, wherever a shard may be named as outdated. */
+  public static final int CATALOG = -3;
+
   private static final byte[] PREFIX = "known-old".getBytes(UTF_8);
   private static final byte[] CATALOG_PREFIX = "old-catalog".getBytes(UTF_8);
   private static final int EVERY_SHARD = -1;
+
+  /** What a disk is old for if it lacks some of its own syncs. */
+  public static final Set<Integer> EVERYTHING = Set.of(EVERY_SHARD, CATALOG);
 
   /** In a note of the catalog: the disk may be old, but no mark has shown that. */
   private static final int UNPROVEN = -2;
@@ -30,12 +36,13 @@ public final class KnownOld {
 
   private KnownOld() {}
 
-  public static void note(Tables tables, long incarnation) {
-    tables.write(provingCatalog(incarnation));
-    note(tables, incarnation, Set.of(EVERY_SHARD));
-  }
-
   public static void note(Tables tables, long incarnation, Set<Integer> shards) {
+    if (shards.isEmpty()) {
+      return;
+    }
+    if (shards.contains(CATALOG)) {
+      tables.write(provingCatalog(incarnation));
+    }
     ByteBuffer value = ByteBuffer.allocate(shards.size() * Integer.BYTES);
     shards.forEach(value::putInt);
     tables.write(new Batch().put(Space.STORE, key(PREFIX, incarnation), value.array()));

@@ -221,6 +221,23 @@ class StaleRoutingTest {
   }
 
   @Test
+  void norDoThoseOnCopiesThatWereMadeWhileTheirMachinesWereOff() {
+    List<Machine> replicas = rig.replicas.stream().map(world::machine).toList();
+    replicas.forEach(Machine::powerLoss);
+    List<Image> copies = replicas.stream().map(it -> it.disk().synced()).toList();
+    replicas.forEach(Machine::restart);
+    rig.awaitHealth();
+    loseRotation(
+        List.of(
+            (disk, _) -> disk.restoreUnderMark(copies.get(0)),
+            (disk, _) -> disk.restoreUnderMark(copies.get(1)),
+            (disk, _) -> disk.restoreUnderMark(copies.get(2))));
+
+    assertThat(world.awaitFailure(cache.group(account, "default")).code())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void norDoEmptyReplicasThatHaveCopiedOneOfThem() {
     loseRotation(List.of(WIPE, Disk::restoreUnderMark, WIPE));
 

@@ -6,11 +6,7 @@ import dev.flotilla.storage.EntryLog.Tail;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.log.LogSizes;
 import dev.flotilla.storage.log.LoggedStore;
-import dev.flotilla.storage.log.SyncMark;
-import dev.flotilla.storage.log.SyncPoint;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -33,9 +29,8 @@ public final class Disk {
   private final RandomGenerator random;
   private final Platter platter;
   private final LogSizes sizes;
+  private final Marks marks;
   private MemoryStore store;
-  private SyncPoint mark = SyncPoint.NONE;
-  private final List<SyncPoint> markHistory = new ArrayList<>();
   private Image visible = Image.EMPTY;
   private Image synced = Image.EMPTY;
   private Consumer<Batch> observer = _ -> {};
@@ -62,6 +57,7 @@ public final class Disk {
   Disk(RandomGenerator random) {
     this.random = random;
     this.platter = new Platter(random);
+    this.marks = new Marks(platter::step);
     int flushLogBytes = 1 << random.nextInt(13, 19);
     int flushRecordBytes = 1 << random.nextInt(13, 19);
     int checkpointBytes = 1 << random.nextInt(13, 20);
@@ -74,6 +70,10 @@ public final class Disk {
             checkpointBytes,
             /* checkpointPeriod= */ Duration.ofMillis(random.nextInt(50, 2_000)),
             /* backlogBytes= */ 6L * checkpointBytes);
+  }
+
+  public Marks marks() {
+    return marks;
   }
 
   /** What a reader sees now. It never changes, and it also serves as a backup. */
@@ -117,12 +117,10 @@ public final class Disk {
    */
   public Runnable copyWithMark() {
     Image left = synced();
-    SyncPoint markLeft = mark;
-    List<SyncPoint> historyLeft = List.copyOf(markHistory);
+    Runnable restoreMarks = marks.copy();
     return () -> {
       restore(left);
-      mark = markLeft;
-      markHistory.addAll(historyLeft);
+      restoreMarks.run();
     };
   }
 
@@ -183,31 +181,7 @@ public final class Disk {
   }
 
   LoggedStore.Parts parts(Loop loop, Executor sync, Executor checkpoint, Executor flush) {
-    SyncMark sharedMemory =
-        new SyncMark() {
-          @Override
-          public SyncPoint read() {
-            return mark;
-          }
-
-          @Override
-          public void write(SyncPoint point) {
-            platter.step();
-            mark = point;
-          }
-
-          @Override
-          public List<SyncPoint> history() {
-            return markHistory;
-          }
-
-          @Override
-          public void addToHistory(SyncPoint point) {
-            markHistory.add(point);
-          }
-        };
-    return new LoggedStore.Parts(
-        loop, platter, platter, sharedMemory, sizes, sync, checkpoint, flush);
+    return new LoggedStore.Parts(loop, platter, platter, marks, sizes, sync, checkpoint, flush);
   }
 
   long drawSyncNanos() {
@@ -227,6 +201,7 @@ public final class Disk {
    * empty. Any other disk that the store refuses shows a bug.
    */
   MemoryStore open(SimLoop loop, Runnable stopNode) {
+    marks.beforeOpening();
     try {
       return new MemoryStore(this, loop, stopNode);
     } catch (RuntimeException e) {
@@ -240,6 +215,7 @@ public final class Disk {
 
   void onOpened(MemoryStore opened, Map<Integer, Tail> tails) {
     isUnderLaterMark = false;
+    marks.saveSecond();
     store = opened;
     visible = platter.contents().tables();
     tails.forEach((shard, tail) ->
@@ -272,23 +248,20 @@ public final class Disk {
 
   /** Tears what was being written, and loses some of what was not flushed. */
   void onCrash() {
+    marks.saveSecond();
     store.interrupted().forEach(platter::runUntilKilled);
     platter.dropUnflushed();
     visible = synced;
   }
 
-  /** The mark is lost, but the second mark keeps its history and its last point. */
+  /** The mark is lost, but not the second one. */
   void reboot() {
-    if (!mark.equals(SyncPoint.NONE)) {
-      markHistory.add(mark);
-    }
-    mark = SyncPoint.NONE;
+    marks.loseFirst();
     isUnderLaterMark = false;
   }
 
   private void forgetIncarnation() {
-    mark = SyncPoint.NONE;
-    markHistory.clear();
+    marks.loseBoth();
     isUnderLaterMark = false;
   }
 }

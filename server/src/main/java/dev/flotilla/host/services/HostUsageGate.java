@@ -119,8 +119,8 @@ public final class HostUsageGate implements UsageGate {
     }
     return Code.BLOCKED.because(
         ("this database accepts no pushes, so the changes stay in the replica; its owner can set"
-             + " accept_pushes on it or on its organization, as with `flotilla db config %s"
-             + " --accept-pushes`")
+                + " accept_pushes on it or on its organization, as with `flotilla db config %s"
+                + " --accept-pushes`")
             .formatted(database.getName()));
   }
 

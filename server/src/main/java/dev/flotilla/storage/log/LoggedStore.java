@@ -92,14 +92,8 @@ public abstract class LoggedStore implements Store, EntryLog {
     }
     SyncPoint first = firstPoint(reached, mark, parts.loop.nanoTime(), random);
     this.earlierDisks = new EarlierDisks(parts.mark);
-    Set<Integer> outdated =
-        reached.covers(mark) ? Set.of() : earlierDisks.outdated(reached.incarnation());
-    if (reached.isBehind(mark) || earlierDisks.hasPassed(reached)) {
-      LOG.warn("The store is an old copy: this machine had synced more of it");
-      KnownOld.note(parts.tables, first.incarnation()); // The first frame ends the evidence.
-    } else if (!outdated.isEmpty()) {
-      LOG.warn("The store is old: {} shards have gone on from another disk", outdated.size());
-      KnownOld.note(parts.tables, first.incarnation(), outdated);
+    if (reached.incarnation() != first.incarnation() && !reached.equals(SyncPoint.NONE)) {
+      beginIncarnation(parts.tables, reached, first.incarnation());
     }
     long logId = stored == null ? random.nextLong() | 1 : stored.logId();
     Segments segments = new Segments(parts.files, sizes, parts.checkpointThread);
@@ -119,6 +113,19 @@ public abstract class LoggedStore implements Store, EntryLog {
     this.overlay = new Overlay(parts.tables);
     this.checkpointer =
         new Checkpointer(parts, overlay, log, segments, start, new Unclaimed(needed));
+  }
+
+  /** Stores what the marks show of this disk, since the next frame ends the evidence. */
+  private void beginIncarnation(Tables tables, SyncPoint reached, long next) {
+    List<SyncPoint> lineage = Lineage.of(tables, reached);
+    Set<Integer> outdated = earlierDisks.outdated(lineage);
+    if (outdated.equals(KnownOld.EVERYTHING)) {
+      LOG.warn("The store is an old copy: this machine had synced more of it");
+    } else if (!outdated.isEmpty()) {
+      LOG.warn("The store is old: {} replicas have gone on from another disk", outdated.size());
+    }
+    KnownOld.note(tables, next, outdated);
+    Lineage.save(tables, lineage);
   }
 
   /**

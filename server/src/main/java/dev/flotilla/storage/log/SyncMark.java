@@ -14,5 +14,5 @@ public interface SyncMark {
   /** What {@link EarlierDisks} has added, in order. */
   List<SyncPoint> history();
 
-  void addToHistory(SyncPoint point);
+  void addToHistory(List<SyncPoint> points);
 }

@@ -17,6 +17,7 @@ import dev.flotilla.storage.log.Checkpoint;
 import dev.flotilla.storage.log.LogRecovery;
 import dev.flotilla.storage.log.LogSizes;
 import dev.flotilla.storage.log.LoggedStore;
+import dev.flotilla.storage.log.SecondMark;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -159,8 +160,9 @@ public final class RocksStore extends LoggedStore implements AutoCloseable {
         held.register(folder.lock());
         SecondMark second =
             new SecondMark(
-                settings.markDir().resolve(SharedMark.fileName(settings.owner()) + ".mark"));
-        mark.inheritFrom(second);
+                new MarkFile(
+                    settings.markDir().resolve(SharedMark.fileName(settings.owner()) + ".mark")));
+        second.passOnTo(mark);
         DiskReserve reserve = new DiskReserve(settings.dataDir());
         LogSizes sizes = LogSizes.forDisk(reserve.room().capacityBytes(), new SecureRandom());
         RocksStore store =

@@ -86,13 +86,6 @@ final class SharedMark implements SyncMark, AutoCloseable {
         SyncPoint.allOf(history));
   }
 
-  /** A mark that is new, as after a reboot, takes over what the second one remembers. */
-  void inheritFrom(SecondMark second) {
-    if (read().equals(SyncPoint.NONE) && history().isEmpty()) {
-      addToHistory(second.inherited());
-    }
-  }
-
   @Override
   public SyncPoint read() {
     return new SyncPoint(words.getAtIndex(WORD, 0), words.getAtIndex(WORD, 1));
@@ -112,11 +105,7 @@ final class SharedMark implements SyncMark, AutoCloseable {
   }
 
   @Override
-  public void addToHistory(SyncPoint point) {
-    addToHistory(List.of(point));
-  }
-
-  private synchronized void addToHistory(List<SyncPoint> points) {
+  public synchronized void addToHistory(List<SyncPoint> points) {
     history.addAll(points);
     try {
       if (file != null) {

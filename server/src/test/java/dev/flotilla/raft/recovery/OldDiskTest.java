@@ -7,7 +7,9 @@ import dev.flotilla.raft.Rig;
 import dev.flotilla.sim.Image;
 import dev.flotilla.sim.Machine;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +73,32 @@ final class OldDiskTest {
 
     setBack(machine("a"), oldA);
     setBack(machine("b"), swappedOut);
+    machine("c").restart();
+    rig.runSeconds(10);
+
+    assertThat(rig.leader()).as("the leader").isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsACopyOfAMachineThatWasOffThoughItsMarksWereLostOnce(boolean isNewMachine) {
+    Map<Machine, Image> copies = new LinkedHashMap<>();
+    for (Machine host : List.of(machine("a"), machine("b"))) {
+      host.powerLoss();
+      copies.put(host, host.disk().synced());
+      if (isNewMachine) {
+        host.disk().marks().loseBoth();
+      }
+      host.restart();
+      rig.runSeconds(10);
+      host.disk().marks().deleteSecond();
+    }
+    writeWithout("c");
+
+    copies.forEach((host, copy) -> {
+      host.powerLoss();
+      setBack(host, copy);
+    });
     machine("c").restart();
     rig.runSeconds(10);
 

@@ -13,6 +13,8 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.storage.StoreFailure;
 import dev.flotilla.storage.View;
+import dev.flotilla.storage.log.SecondMark;
+import dev.flotilla.storage.log.SyncPoint;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -221,6 +223,35 @@ class RecoveryTest {
 
     assertThat(notes.includes(7)).as("a shard that has gone on").isTrue();
     assertThat(notes.includes(8)).as("one that has not").isFalse();
+  }
+
+  @Test
+  void soIsTheCopyFromWhichTheNodeFirstStartedOnThisMachine() throws IOException {
+    reboot();
+    MoreFiles.deleteDirectoryContents(markDir);
+    copy("disk", "old");
+    open("disk").outdateEarlierDisks(7);
+    open("disk");
+    reboot();
+
+    assertThat(KnownOld.of(open("old")).includes(7)).isTrue();
+  }
+
+  @Test
+  void aSecondMarkThatIsDeletedComesBackWhole() throws IOException {
+    Path file = markDir.resolve("another.mark");
+    SecondMark second = new SecondMark(new MarkFile(file));
+    try (SharedMark mark = SharedMark.open(sharedMemory, "another")) {
+      mark.addToHistory(List.of(new SyncPoint(1, 2)));
+      mark.write(new SyncPoint(3, 4));
+      second.save(mark);
+      Files.delete(file);
+
+      second.save(mark);
+    }
+
+    assertThat(SyncPoint.allOf(Files.readAllBytes(file)))
+        .containsExactly(new SyncPoint(3, 4), new SyncPoint(1, 2));
   }
 
   @Test
