@@ -536,3 +536,11 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 |---|---|
 | `bin/compare`, the check after a measure | It read the first 50 rows of the first database. It now checks each row's count and label, and at the end does so in every large database. |
 | `bin/compare --via websocket` | A statement that gets `OVERLOADED` is sent again, as it is over HTTP, and its wait and CPU count against the answer. Before, it ended the run. Any other error still does. `--per-socket` is new, and off by default. |
+
+## For 0.7.0
+
+| Test | Change | Why |
+|---|---|---|
+| `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` | The asking edge's own heartbeats are no longer dropped. Those of the shard's members still are. | A dropped message breaks its connection. With the timing of level 7, the edge's heartbeat broke its connections to all three routing replicas under a look-up, which rightly got 503. |
+| `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame` | It updates a row, where it inserted one. | The rigs now start at level 6, where a second run that is shown another row id gets 409. |
+| The tests of what a fleet at level 5 refuses | They are deleted with their gates. | No node of this release runs at that level. |

@@ -18,7 +18,7 @@ host: {cpu: 2, memory: 4Gi, storage: 100Gi}
 # More than one control node needs a catalog_url.
 control: {count: 1, cpu: 1, memory: 4Gi, storage: 10Gi}
 storageClass: null # The cluster's default.
-markStorageClass: null # The same as storageClass.
+markStorageClass: null # The same as storageClass. Choose a class of which nothing takes snapshots.
 # ReadWriteOncePod keeps two pods off one volume. Only CSI drivers offer it.
 accessMode: ReadWriteOncePod
 

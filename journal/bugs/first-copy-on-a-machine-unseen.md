@@ -15,7 +15,7 @@ The outside test of the operator's tools found it. Two hosts moved to new machin
 | Let the disk keep its past incarnations, and have the marks adopt them | Built, and thrown away before it ran. A copy from an abandoned branch, or from before a wipe, was still unknown, and so trusted. |
 | Turn the rule round: a disk is good for a shard only if it stems from the incarnation under which that shard last went on | Chosen. It needs no case for an unknown disk, and it also covers a history that has been trimmed. |
 
-**Fix.** The store keeps its `Lineage`. `EarlierDisks` reads the marks backward until it meets an incarnation of that lineage, and each shard on the way is outdated. The lineage is what lets the right disk come back from another machine.
+**Fix.** The store keeps its `DiskLineage`. `EarlierDisks` reads the marks backward until it meets an incarnation of that lineage, and each shard on the way is outdated. The lineage is what lets the right disk come back from another machine.
 Release 0.6.0 ignores the new key, so it needs no level.
 
 The simulator now runs the real `SecondMark`. `MarksLifeTest` takes a node through reboots, moves, returns, cleaned folders and the upgrade from 0.5.0 in random order, and tries copies from any time.

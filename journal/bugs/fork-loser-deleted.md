@@ -13,4 +13,7 @@ In each, the node met the history that had won, and deleted its own.
 **Fix.** All four now ask `GivingUp`, which holds them back until the copy is in a file. The status names the file, and `flotilla shard salvage` turns it into SQLite files. See [the design](../setting-aside.md).
 
 **Left.** The losing side still serves until it hears of the other. A fork within one era, after two disks went back, is caught only if the third member knows the lost entries to be committed, or the witness halts it first.
-A member that has a log but no state saves nothing, and neither does a ledger shard.
+A member that has a log but no state saves nothing.
+
+**Ledger shards** were first left out, as state that can be made again. The list of known bugs pointed out that their hours cannot. They are now saved like any other shard, which removed a switch, and `Salvage` writes the hours as CSV (`LostLedgerTest.aMemberThatReturnsAfterAnOverrideSavesItsHours`).
+The first try read only the stored state, on the guess that it lacks a few seconds at most. The test got no hours at all, since a member that has restarted still has them only in its log. `LedgerCopy` now replays the reports.

@@ -52,3 +52,7 @@ The writes are lost either way, with the operator's consent, as are the same mom
 | As today | If a member and the centre fail just afterward, a confirmed database takes no writes. That is two ordinary faults, where the case takes four. |
 
 Neither saves a write. They only turn one empty database into one that answers 503, while the shard's other databases lose the same moment's writes with no such sign. So it was not built.
+
+**Narrowed for 0.7.0.** The review of the known bugs saw that the survey asked only the sequencer's own witness, though the case is just the one in which a routing replica knows more. It now takes the latest entry that any witness gives within 0.5 s (`OverrideTest.norIsItIfOnlyARoutingReplicaHasSeenTheCreate`).
+An order takes that much longer if a witness is silent. A healing still asks only its own witness, since its voter must prove that it has lost nothing.
+The new leader logs the databases that it makes, and the status lists them. The case has moved from the limits to the known issues, since 0.5.0 showed that another design avoids it.

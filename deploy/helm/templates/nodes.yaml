@@ -15,6 +15,10 @@ metadata:
   labels: {{- include "flotilla.labels" $ | nindent 4 }}
     flotilla-node: {{ $node.name }}
     flotilla-volume: {{ $volume }}
+    {{- if eq $volume "mark" }}
+    # A mark that goes back with its data cannot show that the data is old.
+    velero.io/exclude-from-backup: "true"
+    {{- end }}
   annotations:
     # It is deleted only once its node has been drained and forgotten.
     helm.sh/resource-policy: keep

@@ -175,6 +175,13 @@ step(
   },
 );
 
+it("keeps the marks' claims out of backups", async () => {
+  const claims = (label: string) => kubectl("get", "pvc", "-l", label, "-o", "name");
+  const excluded = await claims("velero.io/exclude-from-backup=true");
+  assert.match(excluded, /db-a-0-mark/);
+  assert.equal(excluded, await claims("flotilla-volume=mark"));
+});
+
 it("the status names a node that runs in two pods", async () => {
   assert.ok(!hasFailed, "an earlier step failed");
   await writes?.stop();

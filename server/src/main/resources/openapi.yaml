@@ -3063,6 +3063,7 @@ components:
         - bytes
         - history_bytes
         - requests_per_second
+        - made_after_override
         - replicas
       properties:
         shard: { type: integer }
@@ -3075,6 +3076,10 @@ components:
         bytes: { type: integer }
         history_bytes: { type: integer }
         requests_per_second: { type: number }
+        made_after_override:
+          type: array
+          items: { type: string }
+          description: The ids of the databases that the shard made, empty, after its last override. The list lasts until the node that made them restarts.
         replicas:
           type: array
           items:

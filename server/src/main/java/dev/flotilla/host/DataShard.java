@@ -50,6 +50,7 @@ final class DataShard extends Shard implements ShardState.Listener {
   private final Services services;
   private @Nullable Leadership leadership;
   private @Nullable EraStart eraStart;
+  private List<String> madeAfterOverride = List.of();
 
   /** This replica leads, and waits for its host's clock to be checked. */
   private boolean awaitsClock;
@@ -231,7 +232,17 @@ final class DataShard extends Shard implements ShardState.Listener {
         });
   }
 
+  /**
+   * See {@link EraStart#made}. Only the replica that made them knows, and only until it restarts.
+   */
+  List<String> madeAfterOverride() {
+    return madeAfterOverride;
+  }
+
   private void serve() {
+    if (eraStart != null) {
+      madeAfterOverride = eraStart.made();
+    }
     eraStart = null;
     awaitsClock = false;
     if (!services.commitClock().isChecked()) {

@@ -14,6 +14,7 @@ import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.ShardFeed;
+import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.host.SummaryOrBuilder;
 import dev.flotilla.wire.shard.Command;
@@ -23,6 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A data shard's leader after an override or a restore. The entries that were lost may have held
@@ -31,6 +34,7 @@ import java.util.concurrent.CompletableFuture;
  * a leader. A routing replica can do so after that, or at once if the heir was named.
  */
 final class EraStart {
+  private static final Logger LOG = LoggerFactory.getLogger(EraStart.class);
   private static final Duration TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PAUSE = Duration.ofMillis(250);
   private static final int COMMANDS_IN_FLIGHT = 128;
@@ -52,6 +56,7 @@ final class EraStart {
   private int tries;
   private boolean isAskingReplicas;
   private boolean catchingUp;
+  private List<String> made = List.of();
 
   EraStart(
       NodeContext context,
@@ -101,6 +106,14 @@ final class EraStart {
     context.loop().schedule(PAUSE, this::ask);
   }
 
+  /**
+   * The ids of the databases that it has made although an absent member may have had them, with
+   * writes.
+   */
+  List<String> made() {
+    return made;
+  }
+
   /** Call it when the term ends. */
   void stop() {
     ended = true;
@@ -123,6 +136,10 @@ final class EraStart {
     long lostThrough = isIntact ? 0 : feed.getCommitted();
     CatchUp catchUp =
         new CatchUp(snapshot, shard.replica().shard(), shard.cursor(), lostThrough, feed);
+    report(
+        catchUp.made().stream()
+            .filter(it -> it.getRoute().getSequence() <= feed.getCommitted())
+            .toList());
     Futures.on(
         context.loop(),
         context
@@ -133,6 +150,18 @@ final class EraStart {
             })
             .thenCombine(outwaitLeases(feed), (commands, _) -> commands),
         this::log);
+  }
+
+  private void report(List<Database> databases) {
+    made = databases.stream().map(it -> it.getRoute().getId()).toList();
+    for (Database database : databases) {
+      LOG.warn(
+          "Shard {} makes the database {} ({}) after its override. Any writes that an absent member"
+              + " took for it are in that member's copy",
+          shard.replica().shard(),
+          database.getName(),
+          database.getRoute().getId());
+    }
   }
 
   /** The records of outposts may have been lost, and those still serve what the last era had. */

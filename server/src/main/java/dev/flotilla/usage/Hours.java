@@ -12,9 +12,13 @@ import dev.flotilla.storage.View;
 import dev.flotilla.wire.shard.Usage;
 import dev.flotilla.wire.usage.Balance;
 import dev.flotilla.wire.usage.PeriodQuery;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
 
@@ -126,6 +130,23 @@ public final class Hours {
   public void forget(long account, Batch batch) {
     changes.deleteAll(
         Shard.key(shard, HOUR).int64(account).bytes(), it -> it.account == account, batch);
+  }
+
+  /** Each stored hour's change, by account and then by the hour's start. */
+  public static Map<Long, NavigableMap<Instant, Usage>> allIn(View store, int shard) {
+    Map<Long, NavigableMap<Instant, Usage>> accounts = new TreeMap<>();
+    byte[] prefix = Shard.key(shard, HOUR).bytes();
+    try (View.Scan scan = store.scanPrefix(Space.STATE, prefix)) {
+      while (scan.next()) {
+        accounts
+            .computeIfAbsent(
+                ByteBuffer.wrap(scan.key()).getLong(prefix.length), _ -> new TreeMap<>())
+            .put(
+                Instant.ofEpochMilli(hourOf(scan.key()) * HOUR_MILLIS),
+                Records.parse(Usage.parser(), scan.value()));
+      }
+    }
+    return accounts;
   }
 
   /** See {@link CachedRecords#store}. */

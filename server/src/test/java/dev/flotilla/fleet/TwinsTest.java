@@ -13,8 +13,8 @@ class TwinsTest {
   private final Twins twins = new Twins(() -> nanos);
 
   @Test
-  void restartsAreNoTwinsAlsoToTheReleaseBeforeAndBack() {
-    dial(0, 0, 1, 1, 0, 2, 3, 3);
+  void restartsAreNoTwins() {
+    dial(1, 1, 2, 3, 3);
 
     assertThat(stuck()).isEmpty();
   }

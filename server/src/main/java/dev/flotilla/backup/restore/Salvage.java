@@ -1,9 +1,11 @@
 package dev.flotilla.backup.restore;
 
+import com.google.common.base.Joiner;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.raft.recovery.CopyFile;
 import dev.flotilla.raft.recovery.Restoration;
@@ -12,11 +14,13 @@ import dev.flotilla.runtime.Release;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.storage.rocks.ScratchStore;
+import dev.flotilla.usage.ledger.LedgerCopy;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.host.ObjectRecord;
 import dev.flotilla.wire.pages.Revision;
 import dev.flotilla.wire.raft.CopyPart;
+import dev.flotilla.wire.shard.Usage;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -28,10 +32,14 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a SQLite file of each database in a copy of a shard that a node has set aside. */
+/**
+ * Makes a SQLite file of each database in a copy of a shard that a node has set aside. For a ledger
+ * shard it makes a table of each account's hours.
+ */
 public final class Salvage {
   public record Salvaged(long account, String name, Instant lastWrite, Path file) {}
 
@@ -40,6 +48,7 @@ public final class Salvage {
   private final Map<String, Salvaged> byId = new LinkedHashMap<>();
   private int shard;
   private @Nullable ShardReplay replay;
+  private @Nullable LedgerCopy ledger;
 
   private Salvage(ScratchStore store, Path folder) {
     this.store = store;
@@ -52,7 +61,11 @@ public final class Salvage {
       read(copy, _ -> {}); // No file is written from a damaged copy.
       Salvage salvage = new Salvage(store, folder);
       read(copy, salvage::load);
-      salvage.lastRecords().forEach(salvage::write);
+      if (Shards.isLedger(salvage.shard)) {
+        salvage.ledger().hours().forEach(salvage::writeHours);
+      } else {
+        salvage.lastRecords().forEach(salvage::write);
+      }
       return salvage.byId.values().stream()
           .sorted(Comparator.comparing(Salvaged::lastWrite).reversed())
           .toList();
@@ -88,7 +101,9 @@ public final class Salvage {
     store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList()));
     for (int i = 0; i < part.getEntriesCount(); i++) {
       ByteString command = Restoration.commandOf(part.getEntries(i));
-      if (!command.isEmpty()) {
+      if (Shards.isLedger(shard)) {
+        ledger().apply(command);
+      } else if (!command.isEmpty()) {
         // This may be the last copy of a database that the entry deletes, or moves away.
         Route ending = Changes.ending(ShardReplay.feedEntryOf(command));
         if (ending.getShard() == shard) {
@@ -97,6 +112,13 @@ public final class Salvage {
         replay().apply(part.getFirstIndex() + i, command);
       }
     }
+  }
+
+  private LedgerCopy ledger() {
+    if (ledger == null) {
+      ledger = new LedgerCopy(store, shard);
+    }
+    return ledger;
   }
 
   private ShardReplay replay() {
@@ -113,6 +135,29 @@ public final class Salvage {
     List<ObjectRecord> records = new ArrayList<>();
     replay().state.records.stored.forEach(records::add);
     return records;
+  }
+
+  private void writeHours(long account, NavigableMap<Instant, Usage> hours) {
+    List<String> lines = new ArrayList<>();
+    lines.add("hour,writes,rows_written,rows_read,requests,cpu_micros,egress_bytes");
+    hours.forEach((hour, it) ->
+        lines.add(
+            Joiner.on(',')
+                .join(
+                    hour,
+                    it.getWrites(),
+                    it.getRowsWritten(),
+                    it.getRowsRead(),
+                    it.getRequests(),
+                    it.getCpuMicros(),
+                    it.getEgressBytes())));
+    Path file = folder.resolve("usage." + account + ".csv");
+    try {
+      Files.write(file, lines);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    byId.put(Long.toString(account), new Salvaged(account, "(usage)", hours.lastKey(), file));
   }
 
   private void write(ObjectRecord record) {

@@ -1,11 +1,14 @@
 package dev.flotilla.control.placement;
 
+import static java.util.Comparator.comparing;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.function.BinaryOperator.maxBy;
 
 import com.google.common.collect.Sets;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Shards;
+import dev.flotilla.fleet.Witnesses;
 import dev.flotilla.protocol.ReplicaCalls;
 import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Futures;
@@ -16,6 +19,8 @@ import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Fence;
 import dev.flotilla.wire.raft.Membership;
+import dev.flotilla.wire.raft.ObservedCommit;
+import dev.flotilla.wire.raft.ObservedCommitsQuery;
 import dev.flotilla.wire.raft.Stamp;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -28,6 +33,7 @@ import java.util.concurrent.CompletableFuture;
 /** The calls that {@link Overrides} makes to a shard's nodes. */
 public record OverrideSteps(NodeContext context) {
   private static final Duration SURVEY_TIMEOUT = Duration.ofMillis(800);
+  private static final Duration RECALL_TIMEOUT = Duration.ofMillis(500);
 
   /** A node answers an order only after a sync, and the best copy may be on a slow disk. */
   private static final Duration ORDER_TIMEOUT = Duration.ofSeconds(20);
@@ -38,6 +44,25 @@ public record OverrideSteps(NodeContext context) {
    */
   public CompletableFuture<Copies> survey(Placement placement) {
     return survey(placement, placement.getPending().getSought()).thenCompose(this::seekLacked);
+  }
+
+  /**
+   * The latest of {@code own} and the commits that the other witnesses in reach have observed. A
+   * shard may have taken a create from a routing replica, unseen by the sequencer.
+   */
+  CompletableFuture<Stamp> latestObserved(int shard, Stamp own) {
+    ObservedCommitsQuery query = ObservedCommitsQuery.newBuilder().addShards(shard).build();
+    return Futures.gather(
+            new Witnesses(context).names(),
+            node ->
+                context
+                    .network()
+                    .call(node, ReplicaCalls.RECALL_OBSERVED_COMMITS, query, RECALL_TIMEOUT))
+        .thenApply(answers ->
+            answers.values().stream()
+                .flatMap(it -> it.getObservedCommitsList().stream())
+                .map(ObservedCommit::getStamp)
+                .reduce(own, maxBy(comparing(Stamp::getPosition, Positions.ORDER))));
   }
 
   CompletableFuture<Copies> seekLacked(Copies first) {

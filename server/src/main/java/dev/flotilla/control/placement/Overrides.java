@@ -193,7 +193,13 @@ public final class Overrides {
   }
 
   private CompletableFuture<Survey> survey(Placement placement) {
-    Stamp observed = observedCommits.apply(placement.getShard());
+    int shard = placement.getShard();
+    return steps
+        .latestObserved(shard, observedCommits.apply(shard))
+        .thenCompose(observed -> survey(placement, observed));
+  }
+
+  private CompletableFuture<Survey> survey(Placement placement, Stamp observed) {
     if (placement.hasPending() && !placement.getPending().getHeals()) {
       // That attempt may have given entries up.
       CompletableFuture<Boolean> showsNoLoss =

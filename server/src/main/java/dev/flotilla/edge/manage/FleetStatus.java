@@ -82,6 +82,7 @@ public record FleetStatus(
       long bytes,
       long historyBytes,
       double requestsPerSecond,
+      List<String> madeAfterOverride,
       List<ReplicaState> replicas) {}
 
   /** One node's replica of a shard. */

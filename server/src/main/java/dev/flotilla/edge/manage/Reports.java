@@ -344,6 +344,10 @@ final class Reports {
         lead.getBytes(),
         lead.getHistoryBytes(),
         Math.rint(lead.getRequestsPerSecond()),
+        replicas.values().stream()
+            .flatMap(it -> it.getMadeAfterOverrideList().stream())
+            .distinct()
+            .toList(),
         replicas.entrySet().stream().map(it -> replicaState(it.getKey(), it.getValue())).toList());
   }
 

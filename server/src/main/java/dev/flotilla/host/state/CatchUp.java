@@ -89,6 +89,17 @@ public final class CatchUp {
     return commands;
   }
 
+  /**
+   * The databases that the {@link #commands} make, empty, because the store lacks their creates.
+   */
+  public List<Database> made() {
+    return feed.getEntriesList().stream()
+        .filter(entry ->
+            entry.hasDatabaseCreated() && isNew(entry, entry.getDatabaseCreated().getRoute()))
+        .map(Entry::getDatabaseCreated)
+        .toList();
+  }
+
   private void reconcile(ObjectRecord record) {
     long sequence = ObjectRecords.sequenceOf(record);
     // With no entry missed, an unknown object was not deleted, and may be the last of its data.

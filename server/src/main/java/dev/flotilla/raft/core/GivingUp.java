@@ -18,18 +18,12 @@ public final class GivingUp {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
   private final Raft raft;
-  private boolean isGuarded;
   private Position saved = Positions.NONE;
   private long awaitedUntil;
   private Membership learned = Membership.getDefaultInstance();
 
   GivingUp(Raft raft) {
     this.raft = raft;
-  }
-
-  /** Without this, the shard's state counts as one that can be made again. */
-  public void guard() {
-    isGuarded = true;
   }
 
   /** Notes a membership that the log lacks, since it tells how its era began. */
@@ -61,7 +55,7 @@ public final class GivingUp {
 
   /** The same, for a history that is known to be another one. */
   boolean mayYield() {
-    if (!isGuarded || raft.condition() == Condition.ABSENT || raft.log.last().equals(saved)) {
+    if (raft.condition() == Condition.ABSENT || raft.log.last().equals(saved)) {
       return true;
     }
     awaitedUntil = raft.now() + PATIENCE_NANOS;

@@ -24,11 +24,6 @@ public interface StateMachine {
     /** The shard has no state machine here until the next {@link #open}, which may never come. */
     default void onClosed(Replica replica) {}
 
-    /** Whether the shard holds users' writes, so that a copy which loses a fork is set aside. */
-    default boolean isIrreplaceable(int shard) {
-      return true;
-    }
-
     /** False if a record of a shard's state is known to be damaged. For any thread. */
     default boolean isSound(byte[] key, byte[] value) {
       return true;

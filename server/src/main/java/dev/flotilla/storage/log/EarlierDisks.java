@@ -34,7 +34,7 @@ final class EarlierDisks {
   }
 
   /**
-   * The shards for which a store with this {@link Lineage} is {@link KnownOld}: those that have
+   * The shards for which a store with this {@link DiskLineage} is {@link KnownOld}: those that have
    * gone on since the mark last saw it, or all of them if it is behind what the mark saw then. The
    * mark need not have seen it at all, as when the node has moved to this machine since.
    */

@@ -117,7 +117,7 @@ public abstract class LoggedStore implements Store, EntryLog {
 
   /** Stores what the marks show of this disk, since the next frame ends the evidence. */
   private void beginIncarnation(Tables tables, SyncPoint reached, long next) {
-    List<SyncPoint> lineage = Lineage.of(tables, reached);
+    List<SyncPoint> lineage = DiskLineage.of(tables, reached);
     Set<Integer> outdated = earlierDisks.outdated(lineage);
     if (outdated.equals(KnownOld.EVERYTHING)) {
       LOG.warn("The store is an old copy: this machine had synced more of it");
@@ -125,7 +125,7 @@ public abstract class LoggedStore implements Store, EntryLog {
       LOG.warn("The store is old: {} replicas have gone on from another disk", outdated.size());
     }
     KnownOld.note(tables, next, outdated);
-    Lineage.save(tables, lineage);
+    DiskLineage.save(tables, lineage);
   }
 
   /**

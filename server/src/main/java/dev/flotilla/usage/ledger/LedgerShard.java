@@ -151,7 +151,8 @@ public final class LedgerShard extends Shard {
     this.balances =
         new CachedRecords<>(context.store(), this::balanceKey, Balance.parser(), CACHED_BALANCES);
     this.totals =
-        new CachedRecords<>(context.store(), this::totalKey, Total.parser(), CACHED_TOTALS);
+        new CachedRecords<>(
+            context.store(), it -> totalKey(replica.shard(), it), Total.parser(), CACHED_TOTALS);
     this.overLimit = new OverLimitSet(context.store(), replica.shard());
     this.hours = new Hours(context.store(), replica.shard(), this::hasTotals);
     this.limits = new AccountLimits(hours);
@@ -645,7 +646,7 @@ public final class LedgerShard extends Shard {
     return key(replica.shard(), BALANCE).int64(account).bytes();
   }
 
-  private byte[] totalKey(Source source) {
-    return key(replica.shard(), TOTAL).int64(source.account()).int32(source.shard()).bytes();
+  static byte[] totalKey(int shard, Source source) {
+    return key(shard, TOTAL).int64(source.account()).int32(source.shard()).bytes();
   }
 }

@@ -513,15 +513,17 @@ class DeduplicatorTest extends OneDatabase {
 
   @Test
   void aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame() {
-    Answer first = world.await(commit(INSERT));
+    rig.run(database, INSERT);
+    String add = "UPDATE t SET v = v + 10";
+    Answer first = world.await(commit(add));
 
-    assertThat(world.await(commit(INSERT))).isEqualTo(first);
-    assertThat(world.awaitFailure(commit("INSERT INTO t VALUES (2)")).code())
+    assertThat(world.await(commit(add))).isEqualTo(first);
+    assertThat(world.awaitFailure(commit("UPDATE t SET v = v + 100")).code())
         .isEqualTo(Code.BAD_REQUEST);
     var next = rig.send(rig.query(database, INSERT));
     world.runFor(Duration.ofSeconds(1));
     assertThat(next).isCompleted();
-    assertThat(rig.number(database, COUNT)).isEqualTo(2);
+    assertThat(rig.number(database, "SELECT sum(v) FROM t")).isEqualTo(12);
   }
 
   @Test

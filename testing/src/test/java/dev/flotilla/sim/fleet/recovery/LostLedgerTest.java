@@ -1,19 +1,24 @@
 package dev.flotilla.sim.fleet.recovery;
 
+import static com.google.common.collect.MoreCollectors.onlyElement;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
+import dev.flotilla.backup.restore.Salvage;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.job.JobCalls;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sim.Machine;
+import dev.flotilla.sim.MemoryShelf;
 import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Demand;
 import dev.flotilla.sim.fleet.Fleet;
 import dev.flotilla.sim.fleet.Globe;
+import dev.flotilla.sim.fleet.OneShard;
 import dev.flotilla.transport.Method;
 import dev.flotilla.usage.LedgerCalls;
 import dev.flotilla.wire.audit.AuditQuery;
@@ -21,11 +26,15 @@ import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.control.UpdateAccount;
 import dev.flotilla.wire.job.JobRef;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -113,6 +122,38 @@ class LostLedgerTest {
 
     assertThat(world.await(toLedger(LedgerCalls.SEARCH_AUDIT, all)).getLostBeforeMillis())
         .isBetween(lossMillis, lossMillis + HOUR_MILLIS + 30_000);
+  }
+
+  @Test
+  void aMemberThatReturnsAfterAnOverrideSavesItsHours(@TempDir Path folder) throws IOException {
+    world.machine(LOST.getLast()).crash();
+    long rows = rowsAfterWriting(7);
+    long writes = world.await(edge.management().accounts().usage(account)).getWrites();
+    Machine absent = world.machine(LOST.getFirst());
+    absent.uninstall();
+    OneShard.restartEmpty(world.machine(LOST.get(1)));
+    world.machine(LOST.getLast()).restart();
+    world.runFor(ofSeconds(10));
+    world.await(edge.management().fleet().override(account.ledgerShard(), now()));
+    world.runFor(ofSeconds(10));
+
+    absent.install();
+    world.runFor(ofSeconds(20));
+
+    MemoryShelf shelf = absent.disk().shelf;
+    String prefix = "shard-" + account.ledgerShard() + "-";
+    List<String> names = shelf.names().stream().filter(it -> it.startsWith(prefix)).toList();
+    assertThat(names).hasSize(1);
+    Files.copy(shelf.open(names.getFirst()), folder.resolve("copy"));
+    Path hours =
+        Salvage.toFolder(folder.resolve("copy"), folder.resolve("salvaged")).stream()
+            .filter(it -> it.account() == account.account())
+            .collect(onlyElement())
+            .file();
+    assertThat(Files.readAllLines(hours))
+        .satisfiesExactly(
+            head -> assertThat(head).startsWith("hour,writes,rows_written,"),
+            hour -> assertThat(hour).contains(":00:00Z,%s,%s,".formatted(writes, rows)));
   }
 
   private <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> toLedger(

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
+import dev.flotilla.edge.manage.FleetStatus;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.NewDatabases;
+import dev.flotilla.fleet.Role;
 import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.protocol.RoutingCalls;
@@ -111,9 +113,12 @@ class OverrideTest {
     world.await(home().databases().change(account, "blocked", block, now()));
     Database lost = create("site-7-a", account, "lost");
 
+    // A lost message breaks its connection, so the asking edge, which is no member, is spared.
     world
         .network()
-        .dropIf(it -> it.body() instanceof HeartbeatReply || it.method().equals(BackupCalls.FEED));
+        .dropIf(it ->
+            (it.body() instanceof HeartbeatReply && !it.to().equals(HOME))
+                || it.method().equals(BackupCalls.FEED));
     loseDisksAndOverride(AHEAD);
     CENTRE.forEach(node -> world.machine(node).crash());
 
@@ -325,10 +330,32 @@ class OverrideTest {
     assertThat(world.awaitFailure(Demand.write(edge(HOME), made))).hasMessageContaining("lost");
   }
 
+  @Test
+  void norIsItIfOnlyARoutingReplicaHasSeenTheCreate() {
+    Database written = loseCreateUnseenBy(node -> world.machine(node).node().has(Role.CONTROL));
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), written))).hasMessageContaining("lost");
+  }
+
+  @Test
+  void theStatusNamesADatabaseThatWasMadeAgain() {
+    Database written = loseCreateUnseenBy(_ -> true);
+
+    assertThat(world.await(home().fleet().status()).shards())
+        .flatMap(FleetStatus.ShardState::madeAfterOverride)
+        .containsExactly(written.getRoute().getId());
+  }
+
   /** No witness has seen the shard go on, so all is as if the create had come after a power cut. */
   @Test
   @ExpectedToFail("expected a failure")
   void norIsItIfNoWitnessHasSeenTheCreate() {
+    Database written = loseCreateUnseenBy(_ -> true);
+
+    assertThat(world.awaitFailure(Demand.write(edge(HOME), written))).hasMessageContaining("lost");
+  }
+
+  private Database loseCreateUnseenBy(Predicate<String> isBlind) {
     Claims.Api account = accountWithLedgerOn(HOME, OptionalLong.empty());
     create("site-7-a", account, "source");
     world.runFor(ofSeconds(3));
@@ -337,7 +364,7 @@ class OverrideTest {
         .dropIf(it ->
             it.body() instanceof Follow
                 || it.body() instanceof Detour
-                || it.body() instanceof SiteSummary);
+                || (it.body() instanceof SiteSummary && isBlind.test(it.to())));
     stopOneMember();
     Disk disk = world.machine("site-8-a").disk();
     var old = disk.copy();
@@ -345,13 +372,13 @@ class OverrideTest {
     world.awaitFailure(NewDatabases.create(edge(HOME), account, branch));
     Database written = world.await(home().databases().describe(account, "app")).getDatabase();
     write(written, 1);
+    world.runFor(ofSeconds(2));
     AHEAD.forEach(node -> world.machine(node).powerLoss());
     disk.restore(old);
     world.network().dropIf(_ -> false);
 
     overrideWith(List.of("site-8-a", BEHIND), written);
-
-    assertThat(world.awaitFailure(Demand.write(edge(HOME), written))).hasMessageContaining("lost");
+    return written;
   }
 
   private void stopOneMemberAndRebootTheOthers() {

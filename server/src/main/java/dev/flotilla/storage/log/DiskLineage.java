@@ -12,13 +12,13 @@ import java.util.List;
  * The incarnations that a store has had, in order, each with its last point. By them a mark knows a
  * disk again that has run on another machine, or while the second mark could not be saved.
  */
-final class Lineage {
+final class DiskLineage {
   private static final byte[] KEY = "lineage".getBytes(UTF_8);
 
   /** The earliest are forgotten. */
   private static final int MAX_POINTS = 1 << 10;
 
-  private Lineage() {}
+  private DiskLineage() {}
 
   /** Of a store that has reached this point. */
   static List<SyncPoint> of(Tables tables, SyncPoint reached) {
