@@ -159,7 +159,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading ${test.options}</argLine>
+          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -Dflotilla.checkOwners=true ${test.options}</argLine>
           <workingDirectory>${root}</workingDirectory>
           <!-- What -Dtest names is in one module, and not in the others. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

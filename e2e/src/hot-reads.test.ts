@@ -52,7 +52,7 @@ const ways: Record<string, (client: Client) => Promise<unknown>> = {
 
 for (const loops of [0, 2]) {
   it(`serves a hot database's reads from copies, with ${loops} client loops`, async () => {
-    process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${loops} -Dflotilla.checkOwners=true`;
+    process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${loops}`;
     const cluster = await Cluster.start("hot-reads");
     const database = await cluster.newDatabase(SETUP);
     const { leader } = await cluster.locate(database);

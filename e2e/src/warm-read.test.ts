@@ -41,7 +41,7 @@ async function readMany(database: Database, edge: number): Promise<void> {
 }
 
 async function start(loops: number, sites: number) {
-  process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${loops} -Dflotilla.checkOwners=true`;
+  process.env["FLOTILLA_JAVA_OPTS"] = `-Dflotilla.fronts=${loops}`;
   const cluster = await Cluster.start("warm-read", ["--sites", String(sites)]);
   const database = await cluster.newDatabase(
     "CREATE TABLE t (id INTEGER PRIMARY KEY, x); INSERT INTO t VALUES (1, 'warm'), (2, 0)",

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
-import { cp, mkdtemp, readFile, rm } from "node:fs/promises";
+import { cp, mkdtemp, readdir, readFile, rm } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { after } from "node:test";
@@ -17,6 +17,9 @@ export const LAUNCHER = join(import.meta.dirname, "../../../bin/flotilla");
 
 /** The nodes' logs are copied here when a cluster ends. */
 const LOGS = join(import.meta.dirname, "../logs");
+
+/** An exception that a node has survived, or a thread in another's state, and the stack's top. */
+const BUG = /^.*(unexpected exception|touches another loop's state).*(\n.*){0,6}/gim;
 
 export interface ClusterFile {
   admin_token: string;
@@ -64,9 +67,10 @@ export class Cluster {
     const cluster = new Cluster(dir, ports.first, new Postgres(ports.last), options);
     const callOff = runAtDeath(LAUNCHER, "down", "--dir", dir);
     after(async () => {
-      await cluster.destroy();
+      const bugs = await cluster.destroy();
       callOff();
       ports.release();
+      assert.deepEqual(bugs, []);
     });
     return cluster;
   }
@@ -90,9 +94,12 @@ export class Cluster {
   }
 
   async up(): Promise<string> {
-    const printed = await flotilla(...this.upArguments, "--detach");
+    const options = `${process.env["FLOTILLA_JAVA_OPTS"] ?? ""} -Dflotilla.checkOwners=true`;
+    const { stdout } = await promisify(execFile)(LAUNCHER, [...this.upArguments, "--detach"], {
+      env: { ...process.env, FLOTILLA_JAVA_OPTS: options },
+    });
     await this.load();
-    return printed;
+    return stdout;
   }
 
   async load(): Promise<void> {
@@ -106,12 +113,23 @@ export class Cluster {
     await flotilla("down", "--dir", this.dir);
   }
 
-  private async destroy(): Promise<void> {
+  /** Gives what the nodes have logged of their own bugs. */
+  private async destroy(): Promise<string[]> {
     await Promise.all(this.nodes.filter((node) => node.isRunning).map((node) => node.kill()));
     await this.postgres.destroy();
     await this.down();
     await cp(join(this.dir, "logs"), join(LOGS, basename(this.dir)), { recursive: true });
+    const bugs = await this.loggedBugs();
     await rm(this.dir, { recursive: true });
+    return bugs;
+  }
+
+  private async loggedBugs(): Promise<string[]> {
+    const logs = join(this.dir, "logs");
+    const texts = await Promise.all(
+      (await readdir(logs)).map((name) => readFile(join(logs, name), "utf8")),
+    );
+    return texts.flatMap((text) => text.match(BUG) ?? []).slice(0, 5);
   }
 
   get edges(): string[] {

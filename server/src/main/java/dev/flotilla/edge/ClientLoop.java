@@ -109,10 +109,10 @@ public final class ClientLoop {
   /** A {@link ClientQuery}, as a future. */
   public CompletableFuture<Queries.Result> run(
       Access access, String baton, Buffer requests, Queries.Caller caller) {
-    FutureAnswer client = new FutureAnswer(context.loop(), caller);
-    new ClientQuery(this, client, caller.endsWithEdge())
-        .start(access, baton, requests, caller.idempotencyKey());
-    return client.result;
+    FutureAnswer answer = new FutureAnswer(context.loop());
+    new ClientQuery(this, answer, caller.endsWithEdge())
+        .start(caller, access, baton, requests, caller.idempotencyKey());
+    return answer.result;
   }
 
   /** Ends a stream that its client cannot go on with. If this fails, the idle limit does that. */

@@ -9,7 +9,6 @@ import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.edge.locate.Reads;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.edge.manage.WaitTally;
-import dev.flotilla.edge.query.Deliveries;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.routing.RoutingClient;
@@ -52,8 +51,7 @@ public final class Edge {
     this.budgetPool = new Budget.Pool(context);
     this.budget = new Budget(context, budgetPool);
     this.shards = shards;
-    this.queries =
-        new Queries(tokens, locator, accounts, quotas, new Deliveries(context, shards, port));
+    this.queries = new Queries(context, shards, port, tokens, locator, accounts, quotas);
     this.subscriptions = new Subscriptions(context, queries, shards, locator);
     this.management =
         new Management(

@@ -31,6 +31,11 @@ public interface Loop extends Executor {
    */
   default void checkOwner() {}
 
+  /** Whether {@link #checkOwner} does anything. */
+  default boolean checksOwner() {
+    return true;
+  }
+
   /** Whether the node's cores are so busy that saving CPU is worth a short wait. */
   default boolean isNodeBusy() {
     return false;

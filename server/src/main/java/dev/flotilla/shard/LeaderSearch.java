@@ -85,6 +85,7 @@ public abstract class LeaderSearch {
   }
 
   public final void onAnswered() {
+    context.loop().checkOwner();
     leaders.onFound(shard, node);
     if (!through.isEmpty()) {
       leaders.onDetour(node, through);
@@ -92,6 +93,7 @@ public abstract class LeaderSearch {
   }
 
   public final void onFailed(Failure failure) {
+    context.loop().checkOwner();
     boolean wasDirect = through.isEmpty();
     if (!wasDirect && (failure.code() == Code.UNREACHABLE || failure.mayHaveApplied())) {
       leaders.forgetDetour(node);
@@ -152,6 +154,7 @@ public abstract class LeaderSearch {
   }
 
   private void begin(long nowNanos) {
+    context.loop().checkOwner();
     membersTried = 0;
     redirected = false;
     String leader = leaders.of(shard);

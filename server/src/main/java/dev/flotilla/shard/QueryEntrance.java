@@ -3,6 +3,7 @@ package dev.flotilla.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
 import dev.flotilla.protocol.ShardCalls;
@@ -82,6 +83,10 @@ final class QueryEntrance {
     /** Set while the node's loop has it. */
     private @Nullable Bridge wayBack;
 
+    Remote() {
+      super(Owner.startingOn(own.loop));
+    }
+
     @Override
     public boolean continuesStream() {
       return !baton.isEmpty();
@@ -105,6 +110,7 @@ final class QueryEntrance {
         host.handle(this);
       } else {
         wayBack = bridge;
+        owner.passTo(node.loop);
         bridge.send(submit);
       }
     }
@@ -121,6 +127,7 @@ final class QueryEntrance {
         end().answer(tag, account(), answer);
       } else {
         kept = small.keep(answer);
+        owner.passTo(own.loop);
         back.sendBack(sendKept);
       }
     }
@@ -131,6 +138,7 @@ final class QueryEntrance {
       if (back == null) {
         end().fail(tag, failure);
       } else {
+        owner.passTo(own.loop);
         back.sendBack(() -> fail(failure));
       }
     }
@@ -148,6 +156,7 @@ final class QueryEntrance {
     }
 
     private @Nullable Bridge takeWayBack() {
+      owner.check();
       Bridge back = wayBack;
       wayBack = null;
       return back;

@@ -118,6 +118,14 @@ public final class EdgeRig {
         world, new HttpServer(clientLoop, service, new ConnectionLimit(clientLoop.metrics())));
   }
 
+  /** To a client loop whose owner is checked, and which sends its later queries on by itself. */
+  public Wire connectToSideLoop() {
+    NodeContext clientLoop = world.machine("edge").newLoop();
+    Service service = routes.at(ClientLoop.open(edge, List.of(clientLoop)).getFirst());
+    return new Wire(
+        world, new HttpServer(clientLoop, service, new ConnectionLimit(clientLoop.metrics())));
+  }
+
   /** Gives the client loops that are made from now on a way to answer reads themselves. */
   public void readWith(QueryCall.Reader reader) {
     port.serveReads((_, _, _) -> reader);

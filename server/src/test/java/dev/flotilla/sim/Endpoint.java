@@ -98,12 +98,23 @@ final class Endpoint implements Network {
     Buffer request = new Buffer();
     call.writeRequest(request);
     network.charge(call.method(), call.account());
-    callParsed(
-            node,
-            call.method(),
-            request,
-            Duration.ofNanos(call.deadlineNanos() - loop.nanoTime()),
-            side)
+    Duration timeout = Duration.ofNanos(call.deadlineNanos() - loop.nanoTime());
+    Runnable send = () -> send(node, call, request, timeout, side, caller);
+    if (side == NODE_LOOP) {
+      send.run();
+    } else {
+      loop.runAs(loop, send);
+    }
+  }
+
+  private void send(
+      String node,
+      dev.flotilla.transport.Call call,
+      Buffer request,
+      Duration timeout,
+      int side,
+      Loop caller) {
+    callParsed(node, call.method(), request, timeout, side)
         .whenComplete((answer, thrown) ->
             caller.execute(() -> {
               if (thrown != null) {
@@ -356,7 +367,7 @@ final class Endpoint implements Network {
     @Override
     public void call(String node, dev.flotilla.transport.Call call) {
       itsLoop.checkOwner();
-      loop.runAs(loop, () -> Endpoint.this.call(node, call, number));
+      Endpoint.this.call(node, call, number);
     }
 
     @Override

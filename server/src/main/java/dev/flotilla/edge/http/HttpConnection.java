@@ -554,11 +554,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   }
 
   private CompletableFuture<Boolean> checkIfOwed() {
+    if (!owesAnswer()) {
+      // The socket may be another loop's by now.
+      return completedFuture(channel.isActive());
+    }
     // A FIN can be stuck only behind bytes that the kernel has no room for.
     boolean wouldShow =
         !inputEnded && channel instanceof UnixChannel socket && SocketQueues.isAllRead(socket);
-    return owesAnswer() && !wouldShow
-        ? reserveProbe().check()
-        : completedFuture(channel.isActive());
+    return wouldShow ? completedFuture(channel.isActive()) : reserveProbe().check();
   }
 }

@@ -34,6 +34,14 @@ public interface Service {
     return null;
   }
 
+  /** Whoever waits for a request's answer. Any thread may ask, also once that has been sent. */
+  interface Client {
+    /** False once it has hung up, so that its work may be dropped. */
+    boolean isAwaited();
+
+    HangUpCheck hangUpCheck();
+  }
+
   /** Spells a failure. */
   interface Refuser {
     /** {@code start} is the whole of a short body, unless its client has stopped sending. */

@@ -10,14 +10,9 @@ import dev.flotilla.runtime.Failure;
  */
 public interface Shortcut {
   /** The connection's end of such a request. Call one {@code send}, once, now or later. */
-  interface Responder {
+  interface Responder extends Service.Client {
     /** Makes the request's head into an object, for what is rare enough to afford that. */
     RequestHead request();
-
-    /** False once the client has hung up. */
-    boolean isAwaited();
-
-    HangUpCheck hangUpCheck();
 
     /**
      * Sends a 200, and is done with both buffers when it returns.

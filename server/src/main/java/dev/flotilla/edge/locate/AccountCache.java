@@ -224,6 +224,7 @@ public final class AccountCache {
   }
 
   private KnownAccount of(long account) {
+    loop.checkOwner();
     return requireNonNull(
         accounts.get(account, _ -> new KnownAccount(loop.nanoTime() - USABLE.toNanos())));
   }

@@ -2,6 +2,7 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.EdgeInquiries;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
@@ -12,6 +13,8 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,14 +42,21 @@ public final class Deliveries implements EdgeInquiries.Edge {
   final long timeoutNanos;
 
   /** By the number of the attempt. One that ends at once is never here, unless it is settled. */
-  private final Map<Long, Delivery> underWay = new ConcurrentHashMap<>();
+  private final Map<Long, SentAttempt> underWay = new ConcurrentHashMap<>();
 
   /** One count for all loops, since a fence bars all of an edge's earlier numbers. */
   private final AtomicLong lastNumber = new AtomicLong();
 
+  private final Function<Access, @Nullable Failure> revocation;
   private boolean sweeping;
 
-  public Deliveries(NodeContext context, ShardClient shards, QueryPort port) {
+  /** {@code revocation} says why a token is no longer good, or gives null. */
+  Deliveries(
+      NodeContext context,
+      ShardClient shards,
+      QueryPort port,
+      Function<Access, @Nullable Failure> revocation) {
+    this.revocation = revocation;
     this.context = context;
     this.shards = shards;
     this.port = port;
@@ -64,15 +74,12 @@ public final class Deliveries implements EdgeInquiries.Edge {
     return lastNumber.incrementAndGet();
   }
 
-  /** For any thread. */
-  void add(long number, Delivery delivery) {
-    underWay.put(number, delivery);
-  }
-
-  /** Like {@link #add}, for one that this node's host has, whose time no network keeps. */
-  void addOwn(long number, Delivery delivery) {
-    add(number, delivery);
-    sweepLater();
+  /** For any thread, unless this node's host has the attempt. No network keeps its time then. */
+  void add(long number, SentAttempt attempt) {
+    underWay.put(number, attempt);
+    if (attempt.atOwnHost != null) {
+      sweepLater();
+    }
   }
 
   /** For any thread. */
@@ -89,11 +96,11 @@ public final class Deliveries implements EdgeInquiries.Edge {
 
   private void sweep() {
     long now = context.loop().nanoTime();
-    for (Delivery overdue :
-        underWay.values().stream().filter(it -> it.isOverdueAtOwnHost(now)).toList()) {
-      underWay.remove(overdue.attempt);
-      overdue.abandon();
-    }
+    underWay.values().stream()
+        .flatMap(it -> Stream.ofNullable(it.atOwnHost))
+        .filter(it -> it.isOverdue(now))
+        .toList()
+        .forEach(Delivery::abandon);
     sweeping = false;
     sweepLater();
   }
@@ -105,8 +112,8 @@ public final class Deliveries implements EdgeInquiries.Edge {
 
   @Override
   public boolean awaits(Attempt attempt) {
-    Delivery delivery = deliveryOf(attempt);
-    return delivery != null && delivery.isAwaited();
+    SentAttempt sent = find(attempt);
+    return sent != null && sent.isOpen && sent.client.isAwaited() && !isRevoked(attempt);
   }
 
   @Override
@@ -120,30 +127,30 @@ public final class Deliveries implements EdgeInquiries.Edge {
   }
 
   private HangUpCheck hangUpCheckOf(Attempt attempt) {
-    Delivery delivery = deliveryOf(attempt);
-    return delivery == null ? HangUpCheck.NONE : delivery.hangUpCheck();
+    SentAttempt sent = find(attempt);
+    return sent == null ? HangUpCheck.NONE : sent.client.hangUpCheck();
   }
 
   @Override
   public boolean isRevoked(Attempt attempt) {
-    Delivery delivery = deliveryOf(attempt);
-    return delivery != null && delivery.isRevoked();
+    SentAttempt sent = find(attempt);
+    return sent != null && revocation.apply(sent.access) != null;
   }
 
   @Override
   public boolean knows(Attempt attempt) {
-    return deliveryOf(attempt) != null;
+    return find(attempt) != null;
   }
 
   @Override
   public void onHeavy(Attempt attempt) {
-    Delivery delivery = deliveryOf(attempt);
-    if (delivery != null) {
-      delivery.markHeavy();
+    SentAttempt sent = find(attempt);
+    if (sent != null) {
+      sent.isHeavy = true;
     }
   }
 
-  private @Nullable Delivery deliveryOf(Attempt attempt) {
+  private @Nullable SentAttempt find(Attempt attempt) {
     return hasMade(attempt) ? underWay.get(attempt.getNumber()) : null;
   }
 }

@@ -6,7 +6,9 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.http.Service.Client;
 import dev.flotilla.protocol.BatonFlags;
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.runtime.Buffer;
@@ -44,10 +46,9 @@ import org.jspecify.annotations.Nullable;
 final class Delivery extends SentQuery {
   /** Whoever the pipeline is sent for. */
   interface Sender {
-    /** Whether anyone would still get the answer. */
-    boolean isAwaited();
+    Client client();
 
-    HangUpCheck hangUpCheck();
+    Access access();
 
     /** Why its token is no longer good, or null. */
     @Nullable Failure revocation();
@@ -94,12 +95,14 @@ final class Delivery extends SentQuery {
   private long sentNanos;
   private int calls;
 
-  /** The member that the attempt was last sent to, and whether it was heavy there. */
+  /** The member that the attempt was last sent to. */
   private String host = "";
 
-  private boolean heavy;
+  /** What hosts have been told of that sending, unless it ended at once. */
+  private @Nullable SentAttempt sent;
 
-  Delivery(Deliveries deliveries, Sender sender) {
+  Delivery(Deliveries deliveries, Sender sender, Owner owner) {
+    super(owner);
     this.deliveries = deliveries;
     this.loop = deliveries.context.loop();
     this.sender = sender;
@@ -148,7 +151,7 @@ final class Delivery extends SentQuery {
       return false;
     }
     long now = loop.nanoTime();
-    if (hasWaited(deadlineNanos - now) || !sender.isAwaited()) {
+    if (hasWaited(deadlineNanos - now) || !isAwaited()) {
       return false;
     }
     route = destination;
@@ -167,28 +170,22 @@ final class Delivery extends SentQuery {
     return holder == Holder.NOBODY;
   }
 
-  boolean isAwaited() {
-    return holder != Holder.NOBODY && sender.isAwaited() && !isRevoked();
+  private boolean isAwaited() {
+    return sender.client().isAwaited();
   }
 
-  HangUpCheck hangUpCheck() {
-    return sender.hangUpCheck();
+  private HangUpCheck hangUpCheck() {
+    return sender.client().hangUpCheck();
   }
 
-  boolean isRevoked() {
-    return sender.revocation() != null;
+  boolean isOverdue(long nowNanos) {
+    owner.check();
+    return nowNanos - deadlineNanos >= 0;
   }
 
-  void markHeavy() {
-    heavy |= holder != Holder.NOBODY;
-  }
-
-  /** The network keeps the time of the calls that it has. */
-  boolean isOverdueAtOwnHost(long nowNanos) {
-    return holder == Holder.OWN_HOST && nowNanos - deadlineNanos >= 0;
-  }
-
+  /** Gives up an attempt that this node's host has. */
   void abandon() {
+    deliveries.remove(attempt);
     holder = Holder.ABANDONED;
     search.onFailed(Code.OUTCOME_UNKNOWN.because("the database did not answer in time"));
   }
@@ -208,7 +205,7 @@ final class Delivery extends SentQuery {
    * The query may have waited in line, for its route or for a leader. False if that has ended it.
    */
   private boolean getReady(String member, long leftNanos) {
-    if (!sender.isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
+    if (!isAwaited() && (baton.isEmpty() || !Queries.isClose(requests))) {
       // A repeat with the same key may still want the stream.
       if (!baton.isEmpty() && idempotencyKey.isEmpty()) {
         sender.closeStream();
@@ -232,7 +229,7 @@ final class Delivery extends SentQuery {
   private void address(String member, long leftNanos) {
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
     host = member;
-    heavy = false;
+    sent = null;
     era = knownEra();
     isClientInDoubt = hasWaited(leftNanos) && hangUpCheck().isNeeded();
     leaderAck = LeaderAck.getDefaultInstance();
@@ -250,8 +247,7 @@ final class Delivery extends SentQuery {
       holder = Holder.STACK;
       deliveries.port.host().handle(this);
       if (holder == Holder.STACK) {
-        holder = Holder.OWN_HOST;
-        deliveries.addOwn(attempt, this);
+        leaveWith(Holder.OWN_HOST);
       }
     } else {
       leaveFor(node);
@@ -262,16 +258,21 @@ final class Delivery extends SentQuery {
 
   private void leaveFor(String node) {
     leaderAck = deliveries.port.leaderAck(route.getShard(), node);
-    holder = Holder.NETWORK;
-    deliveries.add(attempt, this);
+    leaveWith(Holder.NETWORK);
+  }
+
+  private void leaveWith(Holder next) {
+    holder = next;
+    Delivery atOwnHost = next == Holder.OWN_HOST ? this : null;
+    sent = new SentAttempt(sender.client(), sender.access(), /* isOpen= */ true, atOwnHost);
+    deliveries.add(attempt, sent);
   }
 
   private void sendThrough(String follower, Detour.Builder detour, long leftNanos) {
     if (!getReady(detour.getLeader(), leftNanos)) {
       return;
     }
-    holder = Holder.NETWORK;
-    deliveries.add(attempt, this);
+    leaveWith(Holder.NETWORK);
     Buffer request = new Buffer();
     writeRequest(request);
     detour.setEdge(edge).setAccount(account()).setRequest(request.toByteString());
@@ -305,7 +306,7 @@ final class Delivery extends SentQuery {
 
   /** A lock that its client may never release is for the node's loop to see to. */
   private void succeedBeside(Outlet from, Buffer answer) {
-    if ((mayHaveHungUp() || !sender.isAwaited()) && leavesWriteLock(answer)) {
+    if ((mayHaveHungUp() || !isAwaited()) && leavesWriteLock(answer)) {
       Buffer kept = answer.take();
       from.cross(() -> succeed(kept));
     } else if (takeBack()) {
@@ -319,13 +320,14 @@ final class Delivery extends SentQuery {
   }
 
   private @Nullable Outlet takeOutlet() {
+    owner.check();
     Outlet from = outlet;
     outlet = null;
     return from;
   }
 
   private void deliver(String leader, Buffer answer) {
-    if (!sender.isAwaited() && leavesWriteLock(answer)) {
+    if (!isAwaited() && leavesWriteLock(answer)) {
       // Settling ends the stream that it left, unless a repeat has been given the baton too.
       var _ = callSettle();
     }
@@ -384,14 +386,17 @@ final class Delivery extends SentQuery {
   }
 
   private void settle(Failure unknown) {
-    boolean isSuspect = heavy && unknown.redirect() != Advice.LEADER_LIVES;
+    boolean isSuspect = sent != null && sent.isHeavy && unknown.redirect() != Advice.LEADER_LIVES;
     settle(unknown, isSuspect ? deliveries.silentHosts.lives(host) : completedFuture(true));
   }
 
   private void settle(Failure unknown, CompletableFuture<Boolean> wasHarmless) {
     calls++;
     // It may still be running, and its host asks about its token.
-    deliveries.add(attempt, this);
+    deliveries.add(
+        attempt,
+        new SentAttempt(
+            sender.client(), sender.access(), /* isOpen= */ false, /* atOwnHost= */ null));
     Futures.on(
         loop,
         callSettle(),

@@ -1,6 +1,5 @@
 package dev.flotilla.edge.query;
 
-import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -11,21 +10,9 @@ import java.util.concurrent.CompletableFuture;
 public final class FutureAnswer implements QueryListener {
   public final CompletableFuture<Queries.Result> result = new CompletableFuture<>();
   private final Loop loop;
-  private final Queries.Caller caller;
 
-  public FutureAnswer(Loop loop, Queries.Caller caller) {
+  public FutureAnswer(Loop loop) {
     this.loop = loop;
-    this.caller = caller;
-  }
-
-  @Override
-  public boolean isAwaited() {
-    return caller.waits().getAsBoolean();
-  }
-
-  @Override
-  public HangUpCheck hangUpCheck() {
-    return caller.hangUpCheck();
   }
 
   @Override

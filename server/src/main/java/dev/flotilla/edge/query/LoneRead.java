@@ -31,6 +31,7 @@ final class LoneRead extends SentQuery {
   private String host = "";
 
   LoneRead(Deliveries deliveries, Delivery toLeader, RoutedQuery sender) {
+    super(toLeader.owner);
     this.deliveries = deliveries;
     this.toLeader = toLeader;
     this.sender = sender;

@@ -6,10 +6,13 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.http.Service.Client;
 import dev.flotilla.edge.locate.AccountCache;
 import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.Grants;
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Buffer;
@@ -17,6 +20,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.shard.QueryPort;
+import dev.flotilla.shard.ShardClient;
 import dev.flotilla.transfer.Whereabouts;
 import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Group;
@@ -44,7 +49,8 @@ public final class Queries {
    * @param endsWithEdge whether the edge keeps its batons, so that no other edge can go on
    */
   public record Caller(
-      String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck, boolean endsWithEdge) {
+      String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck, boolean endsWithEdge)
+      implements Client {
     public Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
       this(idempotencyKey, waits, hangUpCheck, /* endsWithEdge= */ false);
     }
@@ -55,6 +61,11 @@ public final class Queries {
 
     public static Caller onWebSocket(BooleanSupplier isOpen) {
       return new Caller("", isOpen, HangUpCheck.NONE, /* endsWithEdge= */ true);
+    }
+
+    @Override
+    public boolean isAwaited() {
+      return waits.getAsBoolean();
     }
   }
 
@@ -83,12 +94,18 @@ public final class Queries {
   private final Quotas quotas;
 
   public Queries(
-      Tokens tokens, Locator locator, AccountCache accounts, Quotas quotas, Deliveries deliveries) {
+      NodeContext context,
+      ShardClient shards,
+      QueryPort port,
+      Tokens tokens,
+      Locator locator,
+      AccountCache accounts,
+      Quotas quotas) {
     this.quotas = quotas;
     this.tokens = tokens;
     this.locator = locator;
     this.accounts = accounts;
-    this.deliveries = deliveries;
+    this.deliveries = new Deliveries(context, shards, port, this::revocation);
   }
 
   /** A pipeline that only closes its stream. */
@@ -192,11 +209,12 @@ public final class Queries {
   public CompletableFuture<Result> run(
       Access access, String baton, Buffer requests, Caller caller) {
     Loop loop = deliveries.context.loop();
-    FutureAnswer client = new FutureAnswer(loop, caller);
-    RoutedQuery query = new RoutedQuery(this, client, caller.endsWithEdge());
-    query.prepare(access, baton, requests, caller.idempotencyKey());
+    FutureAnswer answer = new FutureAnswer(loop);
+    RoutedQuery query =
+        new RoutedQuery(this, answer, Owner.startingOn(loop), caller.endsWithEdge());
+    query.prepare(caller, access, baton, requests, caller.idempotencyKey());
     query.submit(loop.nanoTime());
-    return client.result;
+    return answer.result;
   }
 
   /**
@@ -281,6 +299,7 @@ public final class Queries {
 
   /** An object knows when its own tokens are rotated, but neither of its group's nor of expiry. */
   public CompletableFuture<Void> checkToken(Access access) {
+    deliveries.context.loop().checkOwner();
     try {
       access.checkCurrent();
     } catch (Failure expired) {

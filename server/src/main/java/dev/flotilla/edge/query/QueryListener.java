@@ -1,6 +1,5 @@
 package dev.flotilla.edge.query;
 
-import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.catalog.Route;
@@ -10,12 +9,6 @@ import dev.flotilla.wire.catalog.Route;
  * nor start another before it returns.
  */
 public interface QueryListener {
-  /** False once the client has hung up, so that its work may be dropped. Any thread may ask. */
-  boolean isAwaited();
-
-  /** Any thread may ask. */
-  HangUpCheck hangUpCheck();
-
   /** Whoever needs the answer's bytes after this returns calls {@link Buffer#take}. */
   void onAnswer(Route database, String servedBy, Buffer answer);
 

@@ -3,9 +3,10 @@ package dev.flotilla.edge.query;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import dev.flotilla.edge.http.HangUpCheck;
+import dev.flotilla.edge.http.Service.Client;
 import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -26,10 +27,12 @@ import org.jspecify.annotations.Nullable;
 public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
   private final Queries queries;
   private final Loop loop;
-  private final QueryListener client;
+  private final QueryListener listener;
+  private final Owner owner;
   private final Delivery delivery;
   private final LoneRead read;
   private final Runnable sendToLeader = this::sendToLeader;
+  private @Nullable Client client;
   private @Nullable Access access;
   private String servedBy = "";
 
@@ -39,17 +42,21 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   /** Why the last route failed, so that a search that starts with it need not try it again. */
   private @Nullable Failure refusal;
 
-  public RoutedQuery(Queries queries, QueryListener client, boolean endsWithEdge) {
+  public RoutedQuery(Queries queries, QueryListener listener, Owner owner, boolean endsWithEdge) {
     this.queries = queries;
     this.loop = queries.deliveries.context.loop();
-    this.client = client;
-    this.delivery = new Delivery(queries.deliveries, this);
+    this.listener = listener;
+    this.owner = owner;
+    this.delivery = new Delivery(queries.deliveries, this, owner);
     delivery.endsWithEdge = endsWithEdge;
     this.read = new LoneRead(queries.deliveries, delivery, this);
   }
 
   /** If a pipeline with the same key and requests has written, its answer is given again. */
-  public void prepare(Access next, String baton, Buffer requests, String idempotencyKey) {
+  public void prepare(
+      Client sender, Access next, String baton, Buffer requests, String idempotencyKey) {
+    owner.check();
+    client = sender;
     access = next;
     delivery.begin(loop.nanoTime());
     delivery.triedOn = null;
@@ -104,7 +111,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
 
   @Override
   public void refuse(Failure overloaded) {
-    client.onFailure(overloaded);
+    listener.onFailure(overloaded);
   }
 
   @Override
@@ -130,17 +137,13 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
 
   /** See {@link QueryCall#isWanted}. */
   boolean isWanted() {
-    return client.isAwaited() && !queries.isRevoked(access());
+    return client().isAwaited() && !queries.isRevoked(access());
   }
 
   @Override
-  public boolean isAwaited() {
-    return client.isAwaited();
-  }
-
-  @Override
-  public HangUpCheck hangUpCheck() {
-    return client.hangUpCheck();
+  public Client client() {
+    owner.check();
+    return requireNonNull(client);
   }
 
   @Override
@@ -151,7 +154,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   @Override
   public void onDelivered(String node, Buffer answer) {
     if (trial == null) {
-      client.onAnswer(delivery.route, node, answer);
+      listener.onAnswer(delivery.route, node, answer);
     } else {
       servedBy = node;
       endTrial().complete(answer.take());
@@ -167,15 +170,15 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
       refusal = failure;
       search();
     } else {
-      client.onFailure(failure);
+      listener.onFailure(failure);
     }
   }
 
   @Override
   public void closeStream() {
-    Access owner = access();
+    Access holder = access();
     String baton = delivery.baton;
-    loop.execute(() -> queries.run(owner, baton, Queries.closeRequest(), Queries.THE_EDGE));
+    loop.execute(() -> queries.run(holder, baton, Queries.closeRequest(), Queries.THE_EDGE));
   }
 
   private void search() {
@@ -184,11 +187,11 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
         queries.onObject(access(), this::tryRoute),
         answer -> {
           access().lastRoute = delivery.route;
-          client.onAnswer(delivery.route, servedBy, answer);
+          listener.onAnswer(delivery.route, servedBy, answer);
         },
         failure -> {
           refusal = null;
-          client.onFailure(failure);
+          listener.onFailure(failure);
         });
   }
 
@@ -211,7 +214,9 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     return outcome;
   }
 
-  private Access access() {
+  @Override
+  public Access access() {
+    owner.check();
     return requireNonNull(access);
   }
 }

@@ -1,5 +1,6 @@
 package dev.flotilla.edge.query;
 
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -10,8 +11,13 @@ import dev.flotilla.transport.Call;
 abstract class SentQuery extends QueryCall implements Call {
   long deadlineNanos;
 
+  SentQuery(Owner owner) {
+    super(owner);
+  }
+
   @Override
   public final long deadlineNanos() {
+    owner.check();
     return deadlineNanos;
   }
 
@@ -22,6 +28,7 @@ abstract class SentQuery extends QueryCall implements Call {
 
   @Override
   public final void writeRequest(Buffer out) {
+    owner.check();
     QueryCodec.write(this, out);
   }
 

@@ -192,6 +192,11 @@ public final class NettyLoop implements Loop, AutoCloseable {
   }
 
   @Override
+  public boolean checksOwner() {
+    return CHECKS_OWNER;
+  }
+
+  @Override
   public Timer schedule(Duration delay, Runnable task) {
     Future<?> scheduled = eventLoop.schedule(() -> runOrHalt(task), delay.toNanos(), NANOSECONDS);
     return () -> scheduled.cancel(false);

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.ClientQuery;
-import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.http.Shortcut;
 import dev.flotilla.edge.http.parse.Head;
@@ -88,17 +87,7 @@ final class QueryShortcut implements Shortcut {
       }
       endpoint = to;
       responder = from;
-      query.start(to.access(), baton, requests, head.idempotencyKey());
-    }
-
-    @Override
-    public boolean isAwaited() {
-      return requireNonNull(responder).isAwaited();
-    }
-
-    @Override
-    public HangUpCheck hangUpCheck() {
-      return requireNonNull(responder).hangUpCheck();
+      query.start(from, to.access(), baton, requests, head.idempotencyKey());
     }
 
     @Override

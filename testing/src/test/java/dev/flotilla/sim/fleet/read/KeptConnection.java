@@ -1,10 +1,10 @@
 package dev.flotilla.sim.fleet.read;
 
-import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.edge.query.QueryListener;
 import dev.flotilla.edge.query.RoutedQuery;
+import dev.flotilla.protocol.Owner;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -18,27 +18,18 @@ final class KeptConnection implements QueryListener {
   private final Runnable send;
 
   KeptConnection(Loop loop, Queries queries, Access access, Supplier<Buffer> pipeline) {
-    RoutedQuery query = new RoutedQuery(queries, this, /* endsWithEdge= */ false);
+    RoutedQuery query =
+        new RoutedQuery(queries, this, Owner.startingOn(loop), /* endsWithEdge= */ false);
     this.loop = loop;
     this.send =
         () -> {
-          query.prepare(access, "", pipeline.get(), "");
+          query.prepare(Queries.THE_EDGE, access, "", pipeline.get(), "");
           query.submit(loop.nanoTime());
         };
   }
 
   void start() {
     loop.schedule(Duration.ofMillis(5), send);
-  }
-
-  @Override
-  public boolean isAwaited() {
-    return true;
-  }
-
-  @Override
-  public HangUpCheck hangUpCheck() {
-    return HangUpCheck.NONE;
   }
 
   @Override
