@@ -110,6 +110,13 @@ groups:
           summary: The sequencer uses more than 80% of the central store's budget.
           runbook: Overload
 
+      - alert: MemoryShort
+        expr: increase(flotilla_memory_shortages_total[10m]) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has been short of memory, and may have barred databases."
+          runbook: A node that is short of memory
+
       - alert: FeedBehind
         expr: scalar(max(flotilla_feed_sequence offset 1m)) - flotilla_feed_sequence > 0
         for: 2m

@@ -43,6 +43,7 @@ public final class Edge {
       Quotas quotas) {
     this.tokens = new Tokens(settings.tokenSecrets(), context.loop()::wallMillis);
     tokens.measure(context.metrics());
+    context.memoryGuard().addCache(tokens::forgetVerified);
     Reads reads = new Reads(routing, shards);
     this.locator = new Locator(context, reads);
     AccountCache accounts = new AccountCache(context.loop(), reads);

@@ -1,5 +1,6 @@
 package dev.flotilla.fleet;
 
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Store;
@@ -27,7 +28,8 @@ public record NodeContext(
     Network network,
     Store store,
     Executor background,
-    MeterRegistry metrics) {
+    MeterRegistry metrics,
+    MemoryGuard memoryGuard) {
 
   public String name() {
     return self.name();
@@ -43,7 +45,17 @@ public record NodeContext(
    */
   public NodeContext on(Loop other, RandomGenerator itsRandom) {
     return new NodeContext(
-        self, roster, level, limits, other, itsRandom, network, store, background, metrics);
+        self,
+        roster,
+        level,
+        limits,
+        other,
+        itsRandom,
+        network,
+        store,
+        background,
+        metrics,
+        memoryGuard);
   }
 
   /** Runs {@code work} in the background. The future completes on the loop. */

@@ -54,6 +54,7 @@ final class ClientLoops {
     List<ClientLoop> clientLoops = ClientLoop.open(edge, contexts);
     Api api = new Api(edge);
     OperationCache operations = new OperationCache();
+    edge.context().memoryGuard().addCache(operations::clear);
     Map<String, String> hosts = new ConcurrentHashMap<>();
     edge.context().roster().watch(node -> hosts.put(node.getName(), node.getHost()));
     SignIns signIns = new SignIns(edge, new KeyFetcher(hosts.values()));

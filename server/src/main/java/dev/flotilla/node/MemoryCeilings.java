@@ -5,6 +5,7 @@ import com.sun.management.HotSpotDiagnosticMXBean;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.MemoryBudget;
+import dev.flotilla.limits.guard.MemoryArea;
 import dev.flotilla.object.port.ObjectMemory;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.MeterRegistry;
@@ -45,6 +46,17 @@ final class MemoryCeilings {
           ObjectMemory.IDLE_CONNECTIONS.of(objectBytes) + ObjectMemory.IDLE_STREAMS.of(objectBytes);
       case STATEMENTS -> Math.max(part.bytes(), FairPool.sizeFor(limits.queryMemoryBytes()));
       case STORE_CACHE, STORE_MEMTABLES, RUNTIME, SLACK -> part.bytes();
+    };
+  }
+
+  static long of(MemoryArea area, FleetFile fleet) {
+    return switch (area) {
+      case HEAP -> of(MemoryBudget.HEAP, fleet);
+      case SQLITE -> of(MemoryBudget.CONNECTIONS, fleet) + of(MemoryBudget.STATEMENTS, fleet);
+      case DIRECT -> {
+        long option = of(MemoryBudget.DIRECT, fleet);
+        yield option == 0 ? MemoryBudget.DIRECT.bytes() : option;
+      }
     };
   }
 

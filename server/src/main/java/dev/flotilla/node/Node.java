@@ -30,9 +30,12 @@ import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.node.cpu.CpuShare;
 import dev.flotilla.node.cpu.Niceness;
 import dev.flotilla.node.cpu.SqlWorkers;
+import dev.flotilla.node.memory.ProcessMemory;
+import dev.flotilla.node.memory.WatchThread;
 import dev.flotilla.object.port.ObjectMemory;
 import dev.flotilla.raft.Replicas;
 import dev.flotilla.raft.core.Tuning;
@@ -204,7 +207,8 @@ public final class Node {
             network,
             store,
             background,
-            metrics);
+            metrics,
+            new MemoryGuard(new ProcessMemory(area -> MemoryCeilings.of(area, fleet))));
   }
 
   /** Starts the roles, and listens for peers and clients once {@code prepare} has had them. */
@@ -242,6 +246,7 @@ public final class Node {
   /** Watches the process, and tells operators of it. */
   private void attend(Roles roles) throws IOException {
     MemoryCeilings.publish(fleet, metrics);
+    WatchThread.start(context.memoryGuard(), metrics);
     roles.replicas().ifPresent(this::measureCpuFor);
     probeLag(metrics.timer("flotilla.loop.lag"));
     NodeMonitor monitor =

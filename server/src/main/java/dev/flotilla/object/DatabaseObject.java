@@ -1,6 +1,7 @@
 package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.object.port.RequestShares;
@@ -271,6 +272,24 @@ public final class DatabaseObject {
   /** Frees what the node has cached for this database alone. */
   public void onDeleted() {
     database.pages.stored().schema.onDatabaseDeleted();
+  }
+
+  boolean isBarred() {
+    return node.resources.memoryGuard.bars(database.namedTenant);
+  }
+
+  /**
+   * Frees what it can without putting a write in doubt: its transactions and other streams with a
+   * connection, the requests that have committed nothing, and then itself.
+   */
+  void shed() {
+    for (Request request : requests.list().reversed()) {
+      if (!request.hasEnded() && !request.isHeld() && !request.hasWritten()) {
+        engine.drop(request, MemoryGuard.REFUSAL);
+      }
+    }
+    streams.endThoseWithConnections();
+    sleepIfIdle();
   }
 
   /** Sleeps now, unless it has a request or a stream. */

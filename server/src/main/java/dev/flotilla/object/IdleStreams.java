@@ -169,6 +169,10 @@ final class IdleStreams {
     streams.values().stream().filter(it -> it.inTransaction).toList().forEach(this::expire);
   }
 
+  void endThoseWithConnections() {
+    streams.values().stream().filter(it -> it.connection != null).toList().forEach(this::expire);
+  }
+
   void adopt(IdleStream packed) {
     Stream stream = new Stream(tenant, packed.getState());
     stream.baton = packed.getBaton();

@@ -3,6 +3,8 @@ package dev.flotilla.object;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.guard.MemoryGuard;
+import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.object.RequestState.Ended;
 import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.object.RequestState.OnWorker;
@@ -18,6 +20,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.WriteKey;
@@ -70,6 +73,9 @@ final class Request {
   /** The baton's place in its stream. Null if the stream kept a connection. */
   @Nullable Turn turn;
 
+  /** Its worker and the loop both use it, under its own lock. */
+  private final MemoryTab tab;
+
   private RequestState state = new Ready();
   private Mode mode;
 
@@ -88,6 +94,9 @@ final class Request {
 
   /** Whether a brief turn has been too little for it. */
   boolean hasOverrun;
+
+  /** Its worker's, which cannot ask {@link #hasWritten}: whether any commit has left it. */
+  boolean hasHandedOver;
 
   /** Whether a repeat waits for its answer too. */
   boolean hasTwin;
@@ -139,10 +148,12 @@ final class Request {
       QueryCall call,
       ReadWriteSession connection,
       Permit permit,
+      MemoryTab tab,
       Mode mode,
       long admittedNanos,
       long deadlineNanos) {
     this.permit = permit;
+    this.tab = tab;
     this.mode = mode;
     this.client = new ClientDoubt(admittedNanos, call.isClientInDoubt);
     this.admittedNanos = admittedNanos;
@@ -232,6 +243,39 @@ final class Request {
     }
   }
 
+  /** Runs a turn, on that turn's thread, and puts what it takes on the request's tab. */
+  Progress advance(boolean brief) {
+    long mark = tab.mark();
+    start();
+    Progress progress = connection.session.advance(brief);
+    long sqliteBytes = connection.session.memoryBytes();
+    synchronized (tab) {
+      if (brief) {
+        tab.addSince(mark);
+      } else {
+        tab.addWithinWork(mark);
+      }
+      tab.setSqliteBytes(sqliteBytes);
+    }
+    return progress;
+  }
+
+  /**
+   * For its worker. Throws, and frees what the turn has made, if the node is short of memory on its
+   * account. The loop sheds too, but it may lag, while the workers would go on filling the heap.
+   */
+  void failIfBarred() {
+    boolean isBarred;
+    synchronized (tab) {
+      isBarred = tab.isBarred();
+    }
+    if (isBarred && !hasHandedOver) {
+      connection.endTurn();
+      connection.answer.clear();
+      throw MemoryGuard.REFUSAL;
+    }
+  }
+
   /**
    * The request can end while a worker still reads its requests, and its caller then reuses them.
    */
@@ -239,6 +283,7 @@ final class Request {
     if (requests == call.requests) {
       requests = requests.share();
     }
+    hasHandedOver = hasWritten();
     permit.watchRestriction();
     moveTo(new OnWorker(pinnedVersion));
   }
@@ -339,8 +384,15 @@ final class Request {
     return outcome;
   }
 
-  void succeed() {
+  private void end() {
     moveTo(new Ended());
+    synchronized (tab) {
+      tab.clear();
+    }
+  }
+
+  void succeed() {
+    end();
     ByteString copy = outcome == null ? ByteString.EMPTY : connection.answer.toByteString();
     call.succeed(connection.answer);
     connection.answer.clear();
@@ -351,7 +403,7 @@ final class Request {
   }
 
   void fail(Failure cause) {
-    moveTo(new Ended());
+    end();
     connection.session.release();
     call.fail(cause);
     if (outcome != null) {

@@ -3,6 +3,8 @@ package dev.flotilla.transfer;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.util.concurrent.MoreExecutors;
+import dev.flotilla.limits.Tenant;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.runtime.SqlThread;
@@ -24,6 +26,7 @@ final class Job {
   }
 
   private final SqlThread.Subject database;
+  private final MemoryGuard memoryGuard;
   private final TransferSpace scratch;
   private final Executor worker;
   private final Loop loop;
@@ -32,19 +35,27 @@ final class Job {
 
   Job(
       SqlThread.Subject database,
+      MemoryGuard memoryGuard,
       TransferSpace scratch,
       Executor threads,
       Loop loop,
       Runnable onEnded) {
     this.database = database;
+    this.memoryGuard = memoryGuard;
     this.scratch = scratch;
     this.worker = MoreExecutors.newSequentialExecutor(threads);
     this.loop = loop;
     this.onEnded = onEnded;
   }
 
-  /** The future completes on the loop. */
+  /** The future completes on the loop. It fails if the node has barred the database. */
   <T> CompletableFuture<T> run(Work<T> work) {
+    return memoryGuard.bars(database.account(), database.name())
+        ? failedFuture(MemoryGuard.REFUSAL)
+        : queue(work);
+  }
+
+  private <T> CompletableFuture<T> queue(Work<T> work) {
     if (ended) {
       return failedFuture(Code.UNAVAILABLE.because("the transfer was abandoned"));
     }
@@ -56,7 +67,7 @@ final class Job {
     SqlThread thread = SqlThread.current();
     thread.enter(database);
     TextWork.Bounds outer = TextWork.current().keepTo(scratch);
-    try {
+    try (var _ = memoryGuard.beginWork(new Tenant(database.account(), database.name()))) {
       return work.run(scratch);
     } catch (IOException | UncheckedIOException e) {
       LOG.warn("A transfer could not use its scratch files", e);
@@ -70,7 +81,7 @@ final class Job {
   /** Frees the job's files, and then its place, once the work that it was given has run. */
   void end() {
     if (!ended) {
-      run(
+      queue(
               files -> {
                 files.close();
                 return true;

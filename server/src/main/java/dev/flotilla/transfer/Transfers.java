@@ -175,7 +175,13 @@ public final class Transfers {
             name,
             grant.getAccount(),
             leaders.shards().directory().placement(route.getShard()));
-    return new Job(subject, scratch, threads, context.loop(), () -> jobs.giveBack(tenant));
+    return new Job(
+        subject,
+        context.memoryGuard(),
+        scratch,
+        threads,
+        context.loop(),
+        () -> jobs.giveBack(tenant));
   }
 
   /** The shard has just been called, so its placement is known before any SQL runs. */

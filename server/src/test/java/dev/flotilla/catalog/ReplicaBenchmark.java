@@ -7,9 +7,11 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.netty.NettyLoop;
+import dev.flotilla.sim.SimMemory;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.Space;
@@ -79,7 +81,8 @@ public final class ReplicaBenchmark {
                 null,
                 store,
                 null,
-                metrics))
+                metrics,
+                new MemoryGuard(new SimMemory())))
         .run(Long.parseLong(args[1]), Long.parseLong(args[2]));
     System.out.printf(
         "%,.0f MB of tables%n", metrics.get("flotilla.store.table.bytes").gauge().value() / 1e6);

@@ -11,6 +11,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Roster;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.protocol.ControlCalls;
 import dev.flotilla.protocol.OrderMethod;
 import dev.flotilla.protocol.OrderSender;
@@ -21,6 +22,7 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.sim.MemoryStore;
+import dev.flotilla.sim.SimMemory;
 import dev.flotilla.transport.Identity;
 import dev.flotilla.transport.NettyNetwork;
 import dev.flotilla.wire.control.CreateAccount;
@@ -198,7 +200,8 @@ public final class CatalogBenchmark {
             network,
             emptyStore,
             null,
-            metrics);
+            metrics,
+            new MemoryGuard(new SimMemory()));
     loop.execute(() -> {
       for (NodeEntry peer : fleet.nodes()) {
         network.admit(peer.name(), new InetSocketAddress(peer.host(), peer.port()));

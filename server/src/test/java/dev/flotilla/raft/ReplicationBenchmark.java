@@ -9,12 +9,14 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.raft.core.Tuning;
 import dev.flotilla.raft.driver.Replica;
 import dev.flotilla.raft.driver.StateMachine;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.netty.NettyLoop;
+import dev.flotilla.sim.SimMemory;
 import dev.flotilla.sim.Topologies;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
@@ -123,7 +125,8 @@ final class ReplicationBenchmark {
         network,
         store,
         Executors.newSingleThreadExecutor(),
-        metrics);
+        metrics,
+        new MemoryGuard(new SimMemory()));
   }
 
   private static InetSocketAddress address(String name, int port) {

@@ -5,6 +5,8 @@ import static com.google.common.base.Preconditions.checkState;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Roster;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.limits.guard.MemoryGuard;
+import dev.flotilla.limits.guard.MemoryWatch;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Release;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
@@ -24,6 +26,7 @@ public final class Machine {
   private SimLoop loop;
   private Endpoint endpoint;
   private NodeContext context;
+  private SimMemory memory;
   private boolean powered = true;
   private boolean installed = true;
   private long suspendedAtNanos = -1;
@@ -55,6 +58,16 @@ public final class Machine {
   /** The same node on one more loop of its latest process, which pauses and dies with that. */
   public NodeContext newLoop() {
     return context.on(new SideLoop(loop, world.splitRandom()), world.splitRandom());
+  }
+
+  /** That of the latest process. */
+  public SimMemory memory() {
+    return memory;
+  }
+
+  /** For the latest process. A test calls its review, as a real node's thread does. */
+  public MemoryWatch newMemoryWatch(MemoryWatch.Mode mode) {
+    return new MemoryWatch(context.memoryGuard(), mode, loop::nanoTime, context.metrics());
   }
 
   public Disk disk() {
@@ -225,6 +238,7 @@ public final class Machine {
     loop = new SimLoop(world, this, clocks);
     endpoint = new Endpoint(world.network(), this, loop);
     MemoryStore store = disk.open(loop, this::crash);
+    memory = new SimMemory();
     context =
         new NodeContext(
             node,
@@ -236,6 +250,7 @@ public final class Machine {
             endpoint,
             store,
             loop::runInBackground,
-            new SimpleMeterRegistry());
+            new SimpleMeterRegistry(),
+            new MemoryGuard(memory));
   }
 }

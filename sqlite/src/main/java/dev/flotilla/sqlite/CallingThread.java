@@ -8,6 +8,7 @@ import dev.flotilla.sqlite.ffi.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ public final class CallingThread {
   private static final ThreadLocal<CallingThread> CURRENT =
       ThreadLocal.withInitial(CallingThread::new);
 
+  private static final LongAdder ALLOCATED_BY_ALL = new LongAdder();
+
+  /** A thread adds to that sum only once its count has moved by this much. */
+  private static final long REPORTED_STEP_BYTES = 64 << 10;
+
   /** The connection that last called SQLite on this thread. */
   @Nullable Connection connection;
 
@@ -42,6 +48,7 @@ public final class CallingThread {
   private final long allocatedCounter = Jemalloc.counter("allocated");
   private final long freedCounter = Jemalloc.counter("deallocated");
   private long settledBytes;
+  private long reportedBytes;
 
   private final long stackFloor;
   private long stackPosition;
@@ -57,6 +64,11 @@ public final class CallingThread {
     DESTROY.call(attributes);
     long stackBytes = Memory.getLong(size);
     stackFloor = Memory.getLong(lowest) + stackBytes - Math.min(stackBytes / 4, MAX_DEPTH_BYTES);
+  }
+
+  /** About all that SQLite holds in this process. This build of jemalloc keeps no such sum. */
+  public static long allocatedByAll() {
+    return ALLOCATED_BY_ALL.sum();
   }
 
   static CallingThread current() {
@@ -79,6 +91,10 @@ public final class CallingThread {
       connection.supervisor().allocated(bytes - settledBytes);
     }
     settledBytes = bytes;
+    if (Math.abs(bytes - reportedBytes) >= REPORTED_STEP_BYTES) {
+      ALLOCATED_BY_ALL.add(bytes - reportedBytes);
+      reportedBytes = bytes;
+    }
   }
 
   /**

@@ -41,6 +41,7 @@ public final class Api {
   /** Make it on the node's loop. */
   public Api(Edge edge) {
     NodeContext context = edge.context();
+    context.memoryGuard().addCache(known::clear);
     this.urls = new Urls(edge.settings());
     this.routes = new Routes(new Callers(edge.management()), new Auditor(edge));
     new ConsoleFiles(context).addTo(routes);

@@ -175,7 +175,7 @@ final class Exchange {
     return (responding && !sent) || (keepsBody() && bodyBytes > 0);
   }
 
-  private boolean keepsBody() {
+  boolean keepsBody() {
     return handler != null && handler.sink() instanceof WholeBody;
   }
 
@@ -282,6 +282,7 @@ final class Exchange {
 
   private void send(Response response) {
     responding = true;
+    connection.tab.add(response.lengthBytes());
     server.countResponse(response.status());
     if (response.status() >= 400) {
       server.log().onError(request, response);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.edge.http.parse.RefusedHead;
+import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -71,6 +72,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   final LoopBalance.Member member = new LoopBalance.Member();
 
+  /** For the current request, once its tenant is known. */
+  final MemoryTab tab;
+
   private final HttpServer server;
   private final Channel channel;
   private final @Nullable DirectSocket plain;
@@ -102,6 +106,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   HttpConnection(HttpServer server, Channel channel, boolean admitted, Patience patience) {
     this.server = server;
+    this.tab = server.memoryGuard().newTab();
     this.channel = channel;
     this.plain = DirectSocket.of(channel);
     this.admitted = admitted;
@@ -141,6 +146,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    tab.clear();
     unread = null;
     if (current != null) {
       current.abort();
@@ -203,6 +209,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** The current request has been read and answered in full. */
   void onFinished() {
+    tab.clear();
     boolean wasShortcut = state == State.SHORTCUT;
     state = State.IDLE;
     current = null;
@@ -339,6 +346,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Leaves the channel to another protocol, whose handshake needs Netty's codec. */
   void handOver(Response.Upgrade upgrade, RequestHead request) {
+    tab.clear();
     state = State.IDLE;
     current = null;
     unread = null;
@@ -389,6 +397,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     return shortExchange.holdsMemory() || (current != null && current.holdsMemory());
   }
 
+  /** One that only awaits its answer stays, so that its client learns the outcome. */
+  @Override
+  public boolean isBarred() {
+    return tab.isBarred() && (holdsMemory() || (current != null && !current.awaitsAnswer()));
+  }
+
   @Override
   public void dismiss(Failure reason) {
     if (state == State.GATHERING && unread != null) {
@@ -436,6 +450,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       return;
     }
     consuming = true;
+    long mark = tab.mark();
+    boolean isStreaming = current != null && !current.keepsBody();
     int from = position;
     int at = state == State.IDLE || state == State.GATHERING ? takeHead(input, from) : from;
     if (refused != null) {
@@ -445,6 +461,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       at = current.onBytes(input.array(), at, input.size());
     }
     consuming = false;
+    if (isStreaming) {
+      var _ = tab.passSince(mark);
+    } else {
+      tab.addSince(mark);
+    }
     if (!speaksHttp()) {
       return;
     }

@@ -4,6 +4,7 @@ import static java.util.Comparator.comparingLong;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import io.micrometer.core.instrument.Counter;
@@ -49,6 +50,7 @@ final class HttpConnections {
     this.nextBatchNanos = context.loop().nanoTime();
     // It may be made on another thread.
     context.loop().execute(() -> context.loop().repeat(SWEEP, SWEEP, this::sweep));
+    context.memoryGuard().addHoldings(context.loop(), this::listDismissals);
   }
 
   /** Whether one more connection can be served, if need be in place of a stalled one. */
@@ -101,6 +103,20 @@ final class HttpConnections {
           dismiss(occupant, reason);
         }
       }
+    }
+  }
+
+  private List<Runnable> listDismissals() {
+    return connections.keySet().stream()
+        .filter(it -> it.occupant().isBarred())
+        .<Runnable>map(it -> () -> dismissIfBarred(it))
+        .toList();
+  }
+
+  /** It may have ended since it was listed, or gone to another loop. */
+  private void dismissIfBarred(HttpConnection connection) {
+    if (connections.containsKey(connection) && connection.occupant().isBarred()) {
+      dismiss(connection.occupant(), MemoryGuard.REFUSAL);
     }
   }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.RefusalQueue;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -173,6 +174,10 @@ public final class HttpServer {
 
   boolean isStopping() {
     return stopping;
+  }
+
+  MemoryGuard memoryGuard() {
+    return context.memoryGuard();
   }
 
   Loop loop() {

@@ -12,6 +12,9 @@ public interface Occupant {
   /** Whether bytes of the {@link Budget} are held until the client gets on with it. */
   boolean holdsMemory();
 
+  /** Whether its tenant is barred for want of memory, and dismissing it would free some. */
+  boolean isBarred();
+
   /** Whether the server's exit would now cost the client an answer. */
   boolean isBusy();
 

@@ -4,6 +4,8 @@ import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import dev.flotilla.edge.http.parse.Head;
+import dev.flotilla.limits.Tenant;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.Failure.Code;
 import io.netty.channel.Channel;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
@@ -67,6 +69,19 @@ public final class RequestHead {
   /** False once the client is known to have hung up. A change needs more: see {@link Sender}. */
   public boolean isAwaited() {
     return channel.isActive();
+  }
+
+  /** Says whose request it is, so that they answer for its memory. Call it on its own loop. */
+  public void chargeTo(Tenant tenant) {
+    connection.tab.chargeTo(tenant);
+  }
+
+  /** The same, and throws if the node has barred them. */
+  public void admit(Tenant tenant) {
+    chargeTo(tenant);
+    if (connection.tab.isBarred()) {
+      throw MemoryGuard.REFUSAL;
+    }
   }
 
   public HangUpCheck hangUpCheck() {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import io.netty.buffer.ByteBuf;
@@ -84,6 +85,11 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
   @Override
   public RequestHead request() {
     return new RequestHead(ownHead(), connection);
+  }
+
+  @Override
+  public void chargeTo(Tenant tenant) {
+    connection.tab.chargeTo(tenant);
   }
 
   @Override

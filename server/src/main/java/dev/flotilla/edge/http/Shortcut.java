@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.edge.http.parse.Head;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 
@@ -13,6 +14,9 @@ public interface Shortcut {
   interface Responder extends Service.Client {
     /** Makes the request's head into an object, for what is rare enough to afford that. */
     RequestHead request();
+
+    /** See {@link RequestHead#chargeTo}. */
+    void chargeTo(Tenant tenant);
 
     /**
      * Sends a 200, and is done with both buffers when it returns.

@@ -35,6 +35,11 @@ public final class OperationCache {
     operations.put(new Key(databaseId, operation.stored.name()), operation);
   }
 
+  public void clear() {
+    callees.clear();
+    operations.invalidateAll();
+  }
+
   void remove(String databaseId, String name) {
     operations.invalidate(new Key(databaseId, name));
   }

@@ -188,6 +188,16 @@ final class Conversation implements SocketStream.Gate {
     return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
   }
 
+  /** How many things it keeps until the client closes them. Its token is one. */
+  int openCount() {
+    return 1
+        + unclosed.size()
+        + cursors.size()
+        + refusedStreams.size()
+        + refusedCursors.size()
+        + storedSql.count();
+  }
+
   /** Whether the client has streams that it has not asked to close. */
   boolean hasStreams() {
     return !streams.isEmpty();
@@ -303,7 +313,9 @@ final class Conversation implements SocketStream.Gate {
 
   private ServerMessage greet(String offered) {
     try {
-      grant(clientLoop.authorize(offered, address));
+      Access offer = clientLoop.authorize(offered, address);
+      clientLoop.context().memoryGuard().admit(offer.tenant());
+      grant(offer);
     } catch (Failure failure) {
       return new ServerMessage.HelloError(error(failure));
     }

@@ -13,6 +13,7 @@ import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.hrana.ClientMessage;
 import dev.flotilla.hrana.Encoding;
 import dev.flotilla.hrana.ServerMessage;
+import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -76,6 +77,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   private final Outflow outflow;
   private final Farewell farewell;
 
+  /** What its messages have allocated. Each gives a share back as it is answered. */
+  private final MemoryTab tab;
+
   /** Each completes once all messages so far have been handed on. Neither fails. */
   private CompletableFuture<?> inbound = completedFuture(null);
 
@@ -106,6 +110,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     this.context = clientLoop.context();
     this.budget = clientLoop.budget();
     this.mover = mover;
+    this.tab = context.memoryGuard().newTab();
     this.channel = channel;
     this.encoding = encoding;
     this.conversation = conversation;
@@ -129,6 +134,9 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
         write(ping);
       }
     });
+    if (conversation.isGreeted()) {
+      tab.chargeTo(conversation.tenant());
+    }
     outflow.install();
     channel.pipeline().addFirst(inflow).addLast(this);
     return this;
@@ -136,6 +144,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private void onAnswered(int sizeBytes) {
     inflow.countUnanswered(-1, -sizeBytes);
+    tab.dropOneOf(1 + running + conversation.openCount());
     if (inflow.isAtRest()
         && outflow.isAtRest()
         && conversation.isAtRest()
@@ -151,6 +160,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   /** The decoder stays in the channel, with whatever it has of the next message. */
   private LoopMover.Successor leave() {
     closing = true;
+    tab.clear();
     watchdog.cancel();
     channel.pipeline().remove(inflow).remove(outflow).remove(this);
     Function<ClientLoop, Conversation> rest = conversation.leave();
@@ -205,6 +215,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   @Override
   public void channelInactive(ChannelHandlerContext ignored) {
     closing = true;
+    tab.clear();
     watchdog.cancel();
     inflow.endMessage();
     conversation.end();
@@ -245,6 +256,11 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
 
   private boolean keepsMuch() {
     return conversation.keptBytes() > Budget.SMALL_BYTES && budget.holdsMuch(conversation.tenant());
+  }
+
+  @Override
+  public boolean isBarred() {
+    return tab.isBarred();
   }
 
   @Override
@@ -307,6 +323,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
   }
 
   private void receive(Supplier<ClientMessage> decoded, Runnable onAnswered) {
+    long mark = tab.mark();
     try {
       ClientMessage message = decoded.get();
       if (closing) {
@@ -314,6 +331,10 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
       }
       CompletableFuture<ServerMessage> reply = conversation.receive(message);
       lastReply = reply;
+      if (conversation.isGreeted()) {
+        tab.chargeTo(conversation.tenant());
+        tab.addSince(mark);
+      }
       reply.thenAccept(it -> reply(it, conversation.isOnClosedStream(message), onAnswered));
     } catch (RuntimeException e) {
       running--;

@@ -57,6 +57,10 @@ final class SocketSql {
     return storedBytes;
   }
 
+  int count() {
+    return texts.size();
+  }
+
   void clear() {
     texts.clear();
     account(-storedBytes);

@@ -1,5 +1,6 @@
 package dev.flotilla.host.copy;
 
+import static dev.flotilla.host.state.ObjectRecords.tenantOf;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -245,7 +246,7 @@ final class Restore {
             !hasMarks
                 ? completedFuture(null)
                 : sql.run(
-                        request.getGrant().getAccount(),
+                        tenantOf(checkedRecord()),
                         library -> new PushReceipts(library, content, isOverdue).takeOver(current))
                     .thenAccept(patch -> patch.ifPresent(this::apply)));
   }

@@ -2,6 +2,7 @@ package dev.flotilla.host.copy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.tenantOf;
 
 import com.google.common.collect.ContiguousSet;
 import com.google.protobuf.Empty;
@@ -13,6 +14,7 @@ import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.MigrationHistory;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.pages.ClockDoubts;
 import dev.flotilla.pages.CommitTime;
@@ -123,6 +125,7 @@ public final class Snapshots implements LeaderFeature {
     return leader.readLatest(() -> {
       ObjectRecord record = leader.state().records.require(request.getRoute());
       Grants.checkRead(request.getGrant(), record.getDatabase());
+      context.memoryGuard().admit(tenantOf(record));
       Revision revision = revisionFor(request, record);
       return hold(request.getRoute(), revision).toBuilder()
           .setGroup(record.getDatabase().getGroup())
@@ -191,12 +194,14 @@ public final class Snapshots implements LeaderFeature {
     checkArgument(numbers.isEmpty() || numbers.getLast() <= snapshot.getRevision().getPageCount());
     long sequence = snapshot.getRoute().getSequence();
     PageReader reader = leader.state().volumes.reader(sequence, volumeOf(snapshot));
+    Tenant tenant = tenantOf(leader.state().records.require(snapshot.getRoute()));
+    long version = snapshot.getRevision().getVersion();
     Use use = pin(sequence, snapshot.getRevision());
     use.wasRead = true;
     use.readNanos = use.lastNanos;
     return leader
         .readPages(
-            () -> pagesOf(reader, snapshot.getRevision().getVersion(), numbers),
+            () -> context.memoryGuard().runFor(tenant, () -> pagesOf(reader, version, numbers)),
             () -> volumeOf(snapshot))
         .thenApply(pages -> {
           if (snapshot.getMetered()) {

@@ -98,6 +98,7 @@ public final class Templates implements LeaderFeature {
         throw Code.OVERLOADED.because("the shard is short of disk");
       }
       leader.restrictions().checkWrite(account, /* grows= */ true);
+      context.memoryGuard().admit(Tenant.of(account));
       Tenant source = new Tenant(account, snapshot.getRoute().getId());
       places.take(source);
       copy = start(source, snapshot, sql);
@@ -127,7 +128,7 @@ public final class Templates implements LeaderFeature {
                 DataCommand.newBuilder().setAddTemplate(layer).addAllJobs(snapshot.getJobsList()))
             .thenCompose(_ ->
                 snapshot.getSchemaOnly()
-                    ? sql.run(source.account(), library -> schemaOf(snapshot, library))
+                    ? sql.run(Tenant.of(source.account()), library -> schemaOf(snapshot, library))
                         .thenCompose(file -> fill(layer, file))
                     : fill(
                         layer,

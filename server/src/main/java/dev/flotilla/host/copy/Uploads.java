@@ -2,6 +2,7 @@ package dev.flotilla.host.copy;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static dev.flotilla.host.state.ObjectRecords.tenantOf;
 
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -9,6 +10,7 @@ import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.LeaderFeature;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.pages.FileCommit;
 import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
@@ -118,6 +120,7 @@ public final class Uploads implements LeaderFeature {
     try {
       Grants.checkWrite(part.getGrant(), record.getDatabase());
       leader.restrictions().checkWrite(record.getDatabase().getAccount(), /* grows= */ true);
+      context.memoryGuard().admit(tenantOf(record));
     } catch (Failure refusal) {
       // The edge sends no more of it, and queries must not wait for that.
       Upload refused = uploads.get(sequence);
@@ -137,12 +140,16 @@ public final class Uploads implements LeaderFeature {
     checkArgument(
         pages <= Math.min(CopyCalls.MAX_PAGES, upload.file.pagesLeft()), "too many pages");
 
+    MemoryTab tab = context.memoryGuard().newTab();
+    tab.chargeTo(tenantOf(record));
+    tab.add(part.getPages().size());
     upload.partsUnderWay++;
     upload.isOver = pages == upload.file.pagesLeft();
     return upload
         .file
         .append(pages, CompletableFuture.completedFuture(part.getPages()))
         .whenComplete((_, thrown) -> {
+          tab.clear();
           upload.partsUnderWay--;
           upload.lastPartNanos = context.loop().nanoTime();
           if (thrown != null || upload.isOver) {

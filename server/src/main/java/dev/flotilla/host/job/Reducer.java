@@ -145,7 +145,8 @@ public final class Reducer {
     }
 
     private StmtResult work(long deadlineNanos) {
-      try (TurnRunners.Pace pace = workers.pace()) {
+      try (TurnRunners.Pace pace = workers.pace();
+          var _ = context.memoryGuard().beginWork(Tenant.of(account))) {
         ScratchDatabase database = new ScratchDatabase(account, contentIds, pace);
         database.setRequestMillis(limit.toMillis());
         try (Session session = sessions.open(database)) {

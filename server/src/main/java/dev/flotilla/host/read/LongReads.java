@@ -123,7 +123,8 @@ final class LongReads {
     }
 
     private boolean work(long deadlineNanos) {
-      try (TurnRunners.Pace pace = workers.pace()) {
+      try (TurnRunners.Pace pace = workers.pace();
+          var _ = context.memoryGuard().beginWork(new Tenant(view.account(), view.name()))) {
         return session.run(view, requests, grant, pace, /* brief= */ false, deadlineNanos)
                 == SnapshotSession.Outcome.ANSWERED
             && context.loop().nanoTime() - deadlineNanos < 0;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.Tenant;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.runtime.Failure;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Judges from what this host has in memory: a database's record, and the {@link Standing} that the
- * ledger last gave its account.
+ * ledger last gave its account. It also turns away whom the {@link MemoryGuard} bars.
  */
 public final class HostUsageGate implements UsageGate {
   private static final String DATABASE = "database";
@@ -35,6 +36,7 @@ public final class HostUsageGate implements UsageGate {
   private final long fleetMillis;
   private final Quotas quotas;
   private final RateLimits rates;
+  private final MemoryGuard memoryGuard;
 
   public HostUsageGate(
       NodeContext context, ShardClient shards, Quotas quotas, AgreedClock calendar) {
@@ -42,6 +44,7 @@ public final class HostUsageGate implements UsageGate {
     this.clock = context.loop();
     this.fleetMillis = context.limits().requestMillis();
     this.quotas = quotas;
+    this.memoryGuard = context.memoryGuard();
     this.rates = new RateLimits(context, shards);
   }
 
@@ -57,6 +60,9 @@ public final class HostUsageGate implements UsageGate {
   }
 
   private @Nullable Failure refusal(Database database, Activity activity, Arrival arrival) {
+    if (isBarred(database)) {
+      return MemoryGuard.REFUSAL;
+    }
     Standing standing = quotas.standing(database.getAccount());
     if (standing == null && !database.getConfiguration().hasLimits()) {
       return null;
@@ -70,6 +76,9 @@ public final class HostUsageGate implements UsageGate {
 
   @Override
   public @Nullable Failure refusalOfOperator(Database database, Activity activity) {
+    if (isBarred(database)) {
+      return MemoryGuard.REFUSAL;
+    }
     Standing standing =
         requireNonNullElse(quotas.standing(database.getAccount()), Standing.getDefaultInstance());
     return refusal(
@@ -140,6 +149,10 @@ public final class HostUsageGate implements UsageGate {
     Standing standing = quotas.standing(database.getAccount());
     long millis = lowered(fleetMillis, limitsOf(database).getRequestMillis());
     return standing == null ? millis : lowered(millis, standing.getRequestMillis());
+  }
+
+  private boolean isBarred(Database database) {
+    return memoryGuard.bars(database.getAccount(), database.getName());
   }
 
   private static long lowered(long millis, long limit) {

@@ -5,6 +5,7 @@ import static dev.flotilla.storage.Space.STATE;
 import com.google.common.collect.Maps;
 import com.google.common.primitives.Longs;
 import dev.flotilla.limits.Served;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.History;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Forwarding;
@@ -247,6 +248,11 @@ public final class ObjectRecords {
 
   public static boolean isFrozen(ObjectRecord record) {
     return record.getDeparture().getStage() == Stage.FROZEN;
+  }
+
+  /** By the database's name, as the guard of the node's memory knows it. */
+  public static Tenant tenantOf(ObjectRecord record) {
+    return new Tenant(record.getDatabase().getAccount(), record.getDatabase().getName());
   }
 
   public static long sequenceOf(ObjectRecord record) {

@@ -42,8 +42,7 @@ final class PullPlanner {
         .thenCompose(difference -> {
           SyncPlan.Builder plan = source.plan(withLastPatchUndone(difference));
           return request.hasPuller()
-              ? sql.run(
-                  request.getGrant().getAccount(), library -> patch(plan, difference, library))
+              ? sql.run(source.tenant, library -> patch(plan, difference, library))
               : completedFuture(plan);
         });
   }

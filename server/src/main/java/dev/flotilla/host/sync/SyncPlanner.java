@@ -9,6 +9,7 @@ import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.usage.Billing;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.object.AwakeDatabases;
 import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.SyncCalls;
@@ -26,6 +27,7 @@ public final class SyncPlanner {
   private final SyncsAfterCommits afterCommits;
   private final Snapshots snapshots;
   private final Billing billing;
+  private final MemoryGuard memoryGuard;
   private final RestoreSql sql;
   private final WalPlanner wals;
 
@@ -35,11 +37,12 @@ public final class SyncPlanner {
       Snapshots snapshots,
       Billing billing,
       AwakeDatabases awake) {
-    this.sql = new RestoreSql(context.loop(), awake.workers, awake.library);
+    this.sql = new RestoreSql(context, awake.workers, awake.library);
     this.leader = leader;
     this.afterCommits = new SyncsAfterCommits(context.loop(), leader);
     this.snapshots = snapshots;
     this.billing = billing;
+    this.memoryGuard = context.memoryGuard();
     this.wals = new WalPlanner(context, leader);
   }
 
@@ -56,7 +59,7 @@ public final class SyncPlanner {
           ObjectRecord record = leader.state().records.require(request.getRoute());
           Grants.checkRead(request.getGrant(), record.getDatabase());
           admit(request, record);
-          return new SyncSource(leader, snapshots, record);
+          return new SyncSource(memoryGuard, leader, snapshots, record);
         })
         .thenCompose(source ->
             switch (request.getReplicaCase()) {

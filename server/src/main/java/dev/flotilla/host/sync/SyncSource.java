@@ -1,10 +1,13 @@
 package dev.flotilla.host.sync;
 
+import static dev.flotilla.host.state.ObjectRecords.tenantOf;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.sync.PageDiffer.Difference;
+import dev.flotilla.limits.Tenant;
+import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.pages.RemoteFile;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.runtime.Failure.Code;
@@ -24,13 +27,18 @@ import java.util.concurrent.atomic.AtomicReference;
  */
 final class SyncSource {
   final Route route;
+  final Tenant tenant;
 
+  private final MemoryGuard memoryGuard;
   private final ShardLeader leader;
   private final Snapshots snapshots;
   private final PageDiffer differ;
 
-  SyncSource(ShardLeader leader, Snapshots snapshots, ObjectRecord record) {
+  SyncSource(
+      MemoryGuard memoryGuard, ShardLeader leader, Snapshots snapshots, ObjectRecord record) {
     this.route = record.getDatabase().getRoute();
+    this.tenant = tenantOf(record);
+    this.memoryGuard = memoryGuard;
     this.leader = leader;
     this.snapshots = snapshots;
     this.differ = new PageDiffer(leader, record);
@@ -54,7 +62,8 @@ final class SyncSource {
           if (!target.equals(latest())) {
             differ.find(target).ifPresent(chosen::set);
           }
-          return differ.between(base, requireNonNull(chosen.get()));
+          return memoryGuard.runFor(
+              tenant, () -> differ.between(base, requireNonNull(chosen.get())));
         },
         () -> checkKept(requireNonNull(chosen.get())));
   }

@@ -17,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class OpenDatabase implements SqlThread.Subject {
   public final long account;
   public final Tenant tenant;
+
+  /** The same by its name, as the guard of the node's memory knows it. */
+  public final Tenant namedTenant;
+
   public final ShardPort shard;
   public final UsageGate usageGate;
   public final WorkingCopy pages;
@@ -48,6 +52,7 @@ public final class OpenDatabase implements SqlThread.Subject {
   public OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
     this.account = record.getAccount();
     this.tenant = new Tenant(account, record.getRoute().getId());
+    this.namedTenant = new Tenant(account, record.getName());
     this.record = record;
     this.shard = shard;
     this.usageGate = shard.usageGate();

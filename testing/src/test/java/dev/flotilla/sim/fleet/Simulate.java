@@ -52,6 +52,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--backups", description = "Give each seed only a run with a backup.")
   private boolean backups;
 
+  @Option(names = "--memory", description = "Give each seed only a run that is short of memory.")
+  private boolean memory;
+
   private final long startNanos = System.nanoTime();
   private long clean;
   private long failed;
@@ -104,6 +107,9 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private Summary run(long seed) {
+    if (memory) {
+      return Simulation.runShortOfMemory(seed);
+    }
     return backups ? Simulation.runWithBackup(seed) : run(seed, setBacks, readRegions);
   }
 

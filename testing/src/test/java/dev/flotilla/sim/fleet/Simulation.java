@@ -90,6 +90,26 @@ public final class Simulation implements AutoCloseable {
     }
   }
 
+  /** The same, on nodes whose memory fills, so that they bar tenants and shed what those hold. */
+  static Summary runShortOfMemory(long seed) {
+    Scenario scenario = scenario(seed);
+    scenario.faults().add(Fault.PLANNED_RESTART);
+    try (Simulation simulation = new Simulation(seed, scenario)) {
+      return simulation.runWith(new MemorySqueeze(simulation.world));
+    }
+  }
+
+  private Summary runWith(MemorySqueeze squeeze) {
+    LOG.debug("{}, {}", scenario, reshaping);
+    fleet.bootWithClientLoops();
+    fleet.awaitHealth();
+    squeeze.start();
+    storm();
+    squeeze.heal();
+    recover();
+    return summary();
+  }
+
   private Summary runWith(FleetBackup backup) {
     LOG.debug("{}, {}", scenario, reshaping);
     BackupPromises promises = new BackupPromises(fleet, backup);

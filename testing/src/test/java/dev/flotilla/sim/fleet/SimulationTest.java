@@ -41,6 +41,13 @@ class SimulationTest {
     assertThat(Simulation.runWithReadRegions(seed).successes()).isPositive();
   }
 
+  /** To look into a failure, add {@code --memory} to the replay. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10})
+  void everyCheckHoldsShortOfMemory(long seed) {
+    assertThat(Simulation.runShortOfMemory(seed).successes()).isPositive();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {101, 102, 103, 104, 105, 106, 108, 111, 112})
   void aSeedReplaysExactly(long seed) {

@@ -172,6 +172,7 @@ public final class HranaEndpoints {
       return Routes.wrongMethod(request, "POST");
     }
     Access access = authorize(request, target);
+    request.chargeTo(access.tenant());
     Queries.Caller caller =
         new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
     LibsqlClient libsql =

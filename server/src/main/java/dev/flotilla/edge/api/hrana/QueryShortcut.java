@@ -52,6 +52,7 @@ final class QueryShortcut implements Shortcut {
   @Override
   public void serve(Head head, Buffer body, Responder responder) {
     QueryEndpoint endpoint = requireNonNull(next);
+    responder.chargeTo(endpoint.tenant());
     if (TrackedTransactions.isContinuedBy(body)) {
       ByteString whole = body.toByteString();
       bodies

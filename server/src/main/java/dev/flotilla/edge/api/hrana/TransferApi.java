@@ -119,6 +119,7 @@ public final class TransferApi implements Service {
             throw Code.FORBIDDEN.because("a token for tables cannot dump, export or upload");
           }
           endpoint.check(request);
+          request.admit(access.tenant());
           return Bridged.handler(bridge, serve.apply(access));
         });
   }

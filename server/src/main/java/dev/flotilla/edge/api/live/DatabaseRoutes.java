@@ -99,6 +99,7 @@ final class DatabaseRoutes {
     }
     Access access = callOf(endpoint).authorize().apply(token, address);
     endpoint.check(request);
+    request.admit(access.tenant());
     return new Asked(request, access, endpoint.match(belowDatabase(request)).orElseThrow());
   }
 

@@ -68,6 +68,8 @@ final class OperationShortcut implements Shortcut {
   public void serve(Head head, Buffer body, Responder responder) {
     Callee callee = requireNonNull(next);
     callee.access().checkCurrent();
+    responder.chargeTo(callee.access().tenant());
+    api.clientLoop().context().memoryGuard().admit(callee.access().tenant());
     Queries.Caller caller =
         new Queries.Caller(head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck());
     api.run(callee, OperationJson.readArguments(body), caller)

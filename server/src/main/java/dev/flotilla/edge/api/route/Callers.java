@@ -6,6 +6,7 @@ import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Powers;
 import dev.flotilla.edge.api.route.Endpoint.Trait;
 import dev.flotilla.edge.manage.Management;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.audit.Caller;
 import java.util.Optional;
@@ -53,6 +54,7 @@ public final class Callers {
       throw Code.FORBIDDEN.because("the token belongs to another organization");
     }
     call.audit().setOrganization(account.slug()).getApiTokenBuilder().setSerial(account.serial());
+    call.request().admit(Tenant.of(account.account()));
     return () ->
         management
             .apiTokens()

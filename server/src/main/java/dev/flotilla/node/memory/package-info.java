@@ -1,0 +1,2 @@
+/** Measures this process's memory, for its last defence. */
+package dev.flotilla.node.memory;
