@@ -544,3 +544,11 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` | The asking edge's own heartbeats are no longer dropped. Those of the shard's members still are. | A dropped message breaks its connection. With the timing of level 7, the edge's heartbeat broke its connections to all three routing replicas under a look-up, which rightly got 503. |
 | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame` | It updates a row, where it inserted one. | The rigs now start at level 6, where a second run that is shown another row id gets 409. |
 | The tests of what a fleet at level 5 refuses | They are deleted with their gates. | No node of this release runs at that level. |
+
+## One rule for foreign keys
+
+| Test | Change |
+|---|---|
+| `flotilla check`'s lingering streams, and "keep their PRAGMAs" in `e2e/src/api/streams.ts` | They open their streams with a token that has the keys off, since the `PRAGMA` is now refused. The checker goes on under the ordinary token, so a replaced stream still shows. |
+| The outside script `record-keyed-write-ends-stream` | `e2e/src/keyed-streams.test.ts` replaces it, with the same 48 streams, five kills and repeat. It opens them in that way, and also checks the setting and the count of rows. |
+| `e2e/src/orms/foreign-keys.ts`, `sync.test.ts`, `libsql-proxy.test.ts` | Four flows went from working to refused, as the changelog says: Go's pinged connection, the serverless driver's lone `PRAGMA`, a dump beside other tables, and `migrate()` behind an unknown proxy. |

@@ -55,10 +55,25 @@ We considered storing the setting relative to the token, but a socket can change
 
 A token for tables cannot have the keys off, since it could then orphan rows that it may not touch.
 
+## One rule for HTTP
+
+Release 0.6.0 refused the `PRAGMA` only where it could show that the setting would be lost. Testers then lost children through four more doors: the old Kysely dialect, the serverless driver's transactions, the D1 binding, and a script that ended as a dump does.
+
+| Option | Verdict |
+|---|---|
+| Refuse only a stream's first request, and exempt clients that ask for the autocommit state | The serverless driver keeps its stream, and opens another for each transaction. It would still lose children. |
+| Refuse every request over HTTP that ends with the keys off | Chosen. It looks at no client's name or habits. |
+| After a failed script, turn the keys on again and keep the stream | A program that catches the error would then cascade with no warning. So the stream ends, with a dead baton, since a client takes no baton as leave to go on. |
+
+- **The mark is the old one.** An edge sets `may_close_unseen` on every request over HTTP, so no format changed. A host of 0.6.0 obeys it, but for scripts that fail or end with a `COMMIT`. Behind an edge of 0.6.0, only the rule for dumps is new.
+- **libSQL behind an unknown proxy lost its exception.** We had led the client to keep its stream for `migrate()`'s spelling of the `PRAGMA`. A program with that spelling had the setting for one transaction, and then lost it with no error.
+- **The shell stayed on HTTP.** A WebSocket would have cost it the streams that outlast an edge's restart. It mints a token with the keys off when it meets the `PRAGMA`, and goes on with the same stream.
+- **A stream that has the keys off may go on under an ordinary token.** That lets a migration finish across the upgrade, and lets `flotilla check` tell a kept stream from a new one.
+
 ## What is left
 
-- A script that ends with a `COMMIT` passes for a dump. If its author meant the `PRAGMA` to last, a later `DELETE` cascades, as on any new connection. A later `DROP` is refused.
-- A driver that closes its stream in a later HTTP request, and does not name itself, still [loses the `PRAGMA`](bugs/late-http-close-loses-children.md).
+- A dump on a database with no tables passes, and so does a WebSocket's script that ends with a `COMMIT` if its program closes the stream only after the answer. Later streams have the keys on.
+- In libSQL's Rust API, `Connection::transaction()` of a remote connection opens a stream at the first URL, which lacks the setting. We read that in its source, and have not run it. The JavaScript packages send a `BEGIN` instead.
 - The second rule does not watch temporary tables.
 
 ## Two holes in the rule for a DROP

@@ -1,4 +1,4 @@
-import { checkSelfContained, mayWrite } from "./rules.js";
+import { checkSelfContained, lastKeysPragma, mayWrite } from "./rules.js";
 import { split } from "./script.js";
 import type { WireValue } from "./values.js";
 
@@ -56,7 +56,14 @@ export async function transact(options: Options, queries: Query[]): Promise<Stat
     { sql: "COMMIT" },
   ].map((stmt, i) => (i === 0 ? { stmt } : { stmt, condition: { type: "ok", step: i - 1 } }));
 
-  const requests = [{ type: "batch", batch: { steps } }, { type: "close" }];
+  // The transaction ignores that PRAGMA. After it, the server refuses the whole call if the setting
+  // would be lost, and only the server knows whether the token has the keys off anyway.
+  const keys = lastKeysPragma(all);
+  const requests = [
+    { type: "batch", batch: { steps } },
+    ...(keys ? [{ type: "execute", stmt: { sql: keys.text } }] : []),
+    { type: "close" },
+  ];
   const results = resultsOf(await post(options, JSON.stringify({ requests }), writes));
   let next = 1;
   return scripts.map(({ statements }) => results.slice(next, (next += statements.length)));

@@ -63,7 +63,7 @@ async function visitShare({ thread, token, sql }) {
       ? { type: "execute", stmt: { sql } }
       : {
           type: "sequence",
-          sql: `PRAGMA foreign_keys = OFF; BEGIN IMMEDIATE; ${sql}; PRAGMA foreign_key_check; COMMIT`,
+          sql: `PRAGMA foreign_keys = OFF; BEGIN IMMEDIATE; ${sql}; PRAGMA foreign_key_check; COMMIT; PRAGMA foreign_keys = ON`,
         };
     const requests = [first, { type: "close" }];
     const { results } = await call(i, `/db/platform/app-${i}/v2/pipeline`, token, { requests });

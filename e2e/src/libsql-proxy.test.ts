@@ -16,7 +16,7 @@ it("a libSQL replica stays behind a proxy that names the edge as the host", asyn
     syncUrl: await lossyProxy(test, database.url(), ["12345"], { namesUpstream: true }),
     authToken: database.token,
   });
-  await client.migrate(["DELETE FROM notes"]);
+  await assert.rejects(client.migrate(["DELETE FROM notes"]), /public_url/);
   assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
   // Only the proxy loses this answer.
   await assert.rejects(client.execute("INSERT INTO notes VALUES (12345)"));

@@ -193,15 +193,16 @@ describe("a libSQL replica's writes", () => {
     assert.deepEqual(await database.column("SELECT note FROM tags"), []);
   });
 
-  it("have them off behind an unknown proxy too, but only in a migration", async (test) => {
+  it("need a token for that behind an unknown proxy", async (test) => {
     const database = await cluster.newDatabase(FAMILY);
-    const client = await open(await lossyProxy(test, database.url(), []), database.token);
-    await client.migrate(REBUILD);
-    await assert.rejects(client.migrate([...REBUILD, "DROP TABLE absent"]), /no such table/);
-    await assert.rejects(client.execute("PRAGMA foreign_keys = OFF"), /public_url/);
-    await client.execute("PRAGMA foreign_keys=off");
-    await assert.rejects(client.execute("DELETE FROM notes"), /public_url/);
-    await client.migrate(REBUILD);
+    const url = await lossyProxy(test, database.url(), []);
+    const client = await open(url, database.token);
+    await assert.rejects(client.migrate(REBUILD), /public_url.*--foreign-keys-off/);
+    for (const spelling of ["PRAGMA foreign_keys = OFF", "PRAGMA foreign_keys=off"]) {
+      await assert.rejects(client.execute(spelling), /public_url/);
+    }
+    const migrator = await open(url, (await minted(database, "?foreign_keys=off")).token);
+    await migrator.migrate(REBUILD);
     assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
     await client.execute("DELETE FROM notes");
     assert.deepEqual(await database.column("SELECT note FROM tags"), []);

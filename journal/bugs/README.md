@@ -22,7 +22,11 @@ Some of the files share a cause.
 | [A fleet's restore put a deleted database within a narrow token's prefix](recovered-copy-enters-prefix.md) | A narrow token sees nothing else | fixed | "puts no copy within the prefix" in `e2e/src/backup-recovery.test.ts` | Such a copy goes to the operator. |
 | [A group's API token saw the usage of an earlier group of its name](group-token-sees-earlier-group.md) | A narrow token sees nothing else | fixed | `BillingTest.aGroupsIdLeavesOutAnEarlierGroupOfItsName` and the test after it | Such a token does not see its own group's databases that were deleted before level 6. |
 | [A rotated group token worked again though the routing replicas knew that their disks were old](rotated-token-on-old-routing-disks.md) | S8 | fixed, but for a limit | `StaleRoutingTest.replicasWhoseMarksShowOldDisksLetNoGroupTokenInUntilTheCentreIsBack` and the three after it | An edge that reaches only such replicas gives 503 to every group token. |
-| [A driver closed the PRAGMA's stream in a later request, and a DELETE cascaded](late-http-close-loses-children.md) | P1 | partly fixed. Go's client is refused, and `@libsql/kysely-libsql` 0.3.0 over HTTP still loses children. | `ForeignKeysOffTest.aPragmaIsRefusedIfItsDriverMayCloseTheStreamUnseen`, which failed before, and "Go's" in `e2e/src/orms/foreign-keys.ts`. For what is left, `ForeignKeysOffTest.aDeleteKeepsTheChildrenAfterAnUnknownDriverHasClosedThePragmasStream`, expected to fail. | a Go program whose `db.Conn()` begins with the `PRAGMA` worked, and must now ping first or use the token. |
+| [The token with foreign keys off did not work with Sequelize](clients7-token-fails-sequelize.md) | that token works with every tool | fixed | `ForeignKeysOffTest.itsDropRunsNoActionEvenThen` and `norDoesOneThatHasWaitedForTheLock` | such a `DROP` is compiled twice |
+| [The D1 binding and flotilla mcp swallowed a PRAGMA, and children were deleted](clients7-d1-pragma-cascades.md) | P1 | fixed | "kysely-d1" in `e2e/src/orms/foreign-keys.ts`, `e2e/src/d1/binding.ts` and `e2e/src/api/mcp.ts` | a call that leaves the keys off, or ends with another setting, is refused |
+| [A script that ended with a COMMIT passed for a dump, and lost its PRAGMA](script-passes-for-dump.md) | P1 | fixed | `ForeignKeysOffTest.aDumpMayCloseItsStreamOnlyIfTheDatabaseHadNoTables` | a dump that is sent as a script beside other tables needs a last line that turns the keys on |
+| [The serverless driver's transaction lost the PRAGMA, and children were deleted](clients7-serverless-transaction-cascades.md) | P1 | fixed | "the PRAGMA and then a transaction" in `e2e/src/orms/foreign-keys.ts` | no stream over HTTP can keep the keys off without the token |
+| [A driver closed the PRAGMA's stream in a later request, and a DELETE cascaded](late-http-close-loses-children.md) | P1 | fixed | `ForeignKeysOffTest.overHttpNoRequestOfAStreamMayEndWithThemOff`, and the real 0.3.0 in `e2e/src/orms/foreign-keys.ts` | no stream over HTTP can keep the keys off without the token |
 | [`backup export` and `db export` exited with 0 and lacked confirmed rows](export-lacks-confirmed-rows.md) | None | fixed | `RestoreTest.uploadsThatBeganEarlierAndLandLateDoNotPassForThePresent` and the two after it, `ConfirmedEndsTest`, `ExportCommandTest`, `ConversionTest.noPartOfAnOwnDumpPassesForTheWhole` | A dump's bytes pass through one more loop in the command. An export of an idle database no longer waits for two uploads. |
 | [Open transactions took a disk's whole reserve, and stopped one host after another](open-transactions-fill-disk.md) | O20, F20, S15 | fixed | `DiskRoomTest.noOpenTransactionSpillsIntoTheLastOfTheDisk` | In the last quarter of the reserve, a delete that outgrows memory fails if all spills together would hold more than they leave free. |
 | [A quick, large commit went on after it had filled a follower's disk](quick-commit-fills-follower.md) | O20 | fixed | `SpilledCommitTest.evenIfItEndsBeforeTheNextHeartbeat` | a follower applies its entries early once in each 4 MiB of log. Not timed |

@@ -1,9 +1,9 @@
 # A driver closed the PRAGMA's stream in a later request, and a DELETE cascaded
 
 - **Promise:** P1
-- **State:** partly fixed. Go's client is refused, and `@libsql/kysely-libsql` 0.3.0 over HTTP still loses children.
-- **Test:** `ForeignKeysOffTest.aPragmaIsRefusedIfItsDriverMayCloseTheStreamUnseen`, which failed before, and "Go's" in `e2e/src/orms/foreign-keys.ts`. For what is left, `ForeignKeysOffTest.aDeleteKeepsTheChildrenAfterAnUnknownDriverHasClosedThePragmasStream`, expected to fail.
-- **Cost:** a Go program whose `db.Conn()` begins with the `PRAGMA` worked, and must now ping first or use the token.
+- **State:** fixed
+- **Test:** `ForeignKeysOffTest.overHttpNoRequestOfAStreamMayEndWithThemOff`, and the real 0.3.0 in `e2e/src/orms/foreign-keys.ts`
+- **Cost:** no stream over HTTP can keep the keys off without the token
 
 **Found by** an independent tester. `PRAGMA foreign_keys = OFF`, `DELETE FROM parent` and `PRAGMA foreign_keys = ON` gave no error, and the children were gone.
 
@@ -37,4 +37,4 @@ Both go through the same code, so the `PRAGMA`'s request has the same head and b
 | Fail the connection's next request, as on a WebSocket | The close and the `DELETE` are in flight together, so they need not share a connection or an order, and a proxy mixes clients. |
 | Refuse other streams' cascades after an unused `PRAGMA` | That is the [note that we deleted](kysely-migration-deletes-children.md). It refuses the app's own deletes, has no right end, and is lost with the leader. |
 
-So it stays open. The remedies are the newer dialect, a WebSocket, `db.connection()` or the token. A `DROP` that would cascade is refused in any case.
+So it stayed open in 0.6.0. Release 0.7.0 refuses both kinds of program, by [one rule for HTTP](../foreign-keys-off.md#one-rule-for-http), which also replaced the rule for Go's client.

@@ -119,6 +119,14 @@ describe("flotilla mcp", () => {
       /one transaction/,
     );
     await refused("write", { database, statements: [{ sql, arguments: [] }] }, /arguments/);
+    for (const pragma of ["PRAGMA foreign_keys = OFF", "pragma main.recursive_triggers(1)"]) {
+      await refused("read", { database, sql: pragma }, /would end with this call/);
+      await refused("write", { database, statements: [{ sql: pragma }] }, /would end with/);
+      await refused("migrate", { database, sql: pragma }, /would end with this call/);
+    }
+    const write = (...texts: string[]) => ({ database, statements: texts.map((sql) => ({ sql })) });
+    await refused("write", write("PRAGMA foreign_keys = 0", "SELECT 1"), /the tool migrate/);
+    await use("write", write("PRAGMA query_only = 1", "SELECT 1", "PRAGMA query_only = 0"));
     await refused("migrate", { database, sql }, /not applied.*(FOREIGN|foreign)/);
     await refused("migrate", { database, sql, if_user_version: 3 }, /not applied/);
     await refused("migrate", { database: "shop-none", sql }, /no database/);

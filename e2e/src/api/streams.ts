@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { assertError, call, ok } from "../support/http.js";
+import { minted } from "../support/reshape.js";
 import { isWaiting, times } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
@@ -9,8 +10,7 @@ const COUNTER = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0)";
 describe("streams", () => {
   it("keep their PRAGMAs, temporary tables and last row id to themselves", async () => {
     const database = await cluster.newDatabase(COUNTER);
-    const first = database.stream();
-    await first.run("PRAGMA foreign_keys = OFF");
+    const first = (await minted(database, "?foreign_keys=off")).stream();
     await first.run("PRAGMA recursive_triggers = ON");
     await first.run("CREATE TEMP TABLE scratch (x)");
     await first.run("INSERT INTO counter VALUES (1)");

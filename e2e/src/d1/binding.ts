@@ -63,6 +63,17 @@ describe("the D1 binding", () => {
     assert.deepEqual(await db.prepare("SELECT v FROM changes").raw(), [[7]]);
   });
 
+  it("refuses a setting that would end before any statement has used it", async () => {
+    const database = await cluster.newDatabase("CREATE TABLE t (v CHECK (v > 0))");
+    const db = d1({ url: database.url(), token: database.token });
+    const lax = db.prepare("PRAGMA main.'ignore_check_constraints' = ON");
+    const insert = db.prepare("INSERT INTO t VALUES (0)");
+    await assert.rejects(lax.run(), /would end with this call/);
+    await assert.rejects(db.batch([db.prepare("SELECT 1"), lax]), /would end with this call/);
+    await db.batch([lax, insert, db.prepare("PRAGMA ignore_check_constraints = OFF")]);
+    assert.deepEqual(await database.column("SELECT v FROM t"), [0]);
+  });
+
   it("says when a write that has failed may have been applied", async (test) => {
     const statuses = [504, 401];
     const edge = createServer((_, reply) => reply.writeHead(statuses.shift() ?? 400).end());

@@ -7,8 +7,11 @@ import { connect } from "@tursodatabase/serverless";
 import { drizzle } from "drizzle-orm/libsql";
 import { integer, sqliteTable, text } from "drizzle-orm/sqlite-core";
 import { reset } from "drizzle-seed";
+import { d1 } from "flotilla-d1";
 import knex, { type Knex } from "knex";
-import { Kysely, Migrator, sql } from "kysely";
+import { Kysely, Migrator, sql, type Dialect } from "kysely";
+import { D1Dialect } from "kysely-d1";
+import { LibsqlDialect as OldDialect } from "kysely-libsql-0.3";
 import Libsql from "libsql";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
@@ -68,6 +71,22 @@ function withClient(use: (client: Client) => Promise<unknown>): Flow {
   };
 }
 
+const overHttp = (to: Target) => to.url.replace(/^ws/, "http");
+const serverless = (to: Target) => connect({ ...to, url: overHttp(to).slice(0, -1) });
+const binding = (to: Target) => d1({ url: overHttp(to), token: to.authToken });
+
+/** Runs each statement by itself, as an app does outside a migration. */
+function inTurn(statements: string[], dialect: (to: Target) => Dialect): Flow {
+  return async (to) => {
+    const db = new Kysely({ dialect: dialect(to) });
+    try {
+      for (const each of statements) await sql.raw(each).execute(db);
+    } finally {
+      await db.destroy();
+    }
+  };
+}
+
 function kysely(statements: string[]): Flow {
   return async (to) => {
     const db = new Kysely({ dialect: new LibsqlDialect(to) });
@@ -118,7 +137,7 @@ const alterColumn = (name: string, column: string) => (schema: Knex.SchemaBuilde
 
 function nativeScriptThenDelete(host: string): Flow {
   return (to) => {
-    const url = to.url.replace(/^ws/, "http").replace("127.0.0.1", host);
+    const url = overHttp(to).replace("127.0.0.1", host);
     const db = new Libsql(url, { authToken: to.authToken } as Libsql.Options);
     db.exec(`${OFF}; ${COPY}`);
     db.exec(DELETE);
@@ -132,7 +151,7 @@ function nativeScriptThenDelete(host: string): Flow {
  */
 function go(execs: (string | string[])[], { holdsConn = false } = {}): Flow {
   return async (to) => {
-    const url = `${to.url.replace(/^ws/, "http")}v2/pipeline`;
+    const url = `${overHttp(to)}v2/pipeline`;
     const headers = { "x-libsql-client-version": "libsql-remote-go-unknown" };
     let baton: string | null = null;
     const send = async (request: object) => {
@@ -179,23 +198,12 @@ const WORKING: Flows = {
   "Knex's alter with no transaction": [1, knexMigration(alterColumn("users", "name"), true)],
   "Knex's alter of the child": [1, knexMigration(alterColumn("posts", "author"))],
   "Knex's teardown": ["dropped", knexMigration((it) => it.dropTable("users").dropTable("posts"))],
-  "a dump as a script": [
+  "a rebuild as one script through @tursodatabase/serverless": [
     1,
-    withClient((client) => client.executeMultiple(`${OFF}; BEGIN; ${COPY}; COMMIT;`)),
-  ],
-  "a rebuild through @tursodatabase/serverless": [
-    1,
-    async (to) => {
-      const db = connect({ ...to, url: to.url.replace(/^ws/, "http").slice(0, -1) });
-      for (const each of [OFF, ...REBUILD, ON]) await db.exec(each);
-    },
+    (to) => serverless(to).exec([OFF, "BEGIN", ...REBUILD, "COMMIT", ON].join(";")),
   ],
   "a script and a delete through libsql": [1, nativeScriptThenDelete("127.0.0.1")],
   "Go's rebuild as one script": [1, go([[OFF, ...REBUILD, ON]])],
-  "Go's delete on a connection that it holds and has pinged": [
-    1,
-    go(["SELECT 1", OFF, DELETE, PUT_BACK, ON], { holdsConn: true }),
-  ],
 };
 
 const REFUSED: Flows = {
@@ -224,6 +232,53 @@ const REFUSED: Flows = {
   ],
   "Go's delete after the PRAGMA": [1, go([OFF, DELETE, PUT_BACK, ON])],
   "Go's delete after a script that leaves the keys off": [1, go([[OFF, COPY], DELETE])],
+  "Go's delete on a connection that it holds and has pinged": [
+    1,
+    go(["SELECT 1", OFF, DELETE, PUT_BACK, ON], { holdsConn: true }),
+  ],
+  "a delete through @libsql/kysely-libsql 0.3.0": [
+    1,
+    inTurn([OFF, DELETE, PUT_BACK, ON], (to) => new OldDialect(to)),
+  ],
+  "a delete through kysely-d1": [
+    1,
+    inTurn(
+      [OFF, DELETE, PUT_BACK, ON],
+      // eslint-disable-next-line @typescript-eslint/no-unsafe-class-instance-assignment -- its shape must fit
+      (to) => new D1Dialect({ database: binding(to) }),
+    ),
+  ],
+  "a batch of the D1 binding that leaves the keys off, and then a delete": [
+    1,
+    async (to) => {
+      const db = binding(to);
+      await db.batch([db.prepare('pragma main."FOREIGN_KEYS"(0)'), db.prepare(COPY)]);
+      await db.prepare(DELETE).run();
+    },
+  ],
+  "the PRAGMA and then a transaction of @tursodatabase/serverless": [
+    1,
+    async (to) => {
+      const db = serverless(to);
+      await db.exec(OFF);
+      const rewrite = db.transactionAsync((open) =>
+        open.exec(`${DELETE}; ${PUT_BACK}`),
+      ) as () => Promise<void>;
+      await rewrite();
+      await db.exec(ON);
+    },
+  ],
+  "a script that ends as a dump does, and then a delete": [
+    1,
+    withClient(async (client) => {
+      await client.executeMultiple(`${OFF}; BEGIN; ${COPY}; COMMIT;`);
+      await client.execute(DELETE);
+    }),
+  ],
+  "a script of drizzle-kit that turns the keys on between two rebuilds": [
+    1,
+    withClient((client) => client.executeMultiple([OFF, COPY, ON, ...REBUILD].join(";"))),
+  ],
   "Knex's dropColumn": [1, knexMigration(dropColumn)],
   "Knex's alter": [1, knexMigration(alterColumn("users", "name"))],
   "a batch with the PRAGMA and a delete": [
@@ -246,13 +301,14 @@ async function postsIn(database: Database): Promise<unknown> {
   return exists ? (await database.column("SELECT count(*) FROM posts"))[0] : "dropped";
 }
 
+function envOf({ account: { slug, token } }: Database): Record<string, string> {
+  return { FLOTILLA_URL: cluster.edge(0), FLOTILLA_ORG: slug, FLOTILLA_TOKEN: token };
+}
+
 async function mintOnCommandLine(database: Database, ...owner: string[]): Promise<string> {
-  const { slug, token } = database.account;
   const { status, stdout, stderr } = await run(
     ["token", "create", ...owner, "--foreign-keys-off"],
-    {
-      env: { FLOTILLA_URL: cluster.edge(0), FLOTILLA_ORG: slug, FLOTILLA_TOKEN: token },
-    },
+    { env: envOf(database) },
   );
   assert.equal(status, 0, stderr);
   return stdout.trim();
@@ -309,6 +365,13 @@ for (const scheme of ["http", "ws"]) {
       assert.deepEqual(await database.column("SELECT id FROM posts"), [1]);
     });
 
+    it("a dump loads as a script into a database with no tables", async () => {
+      const database = await cluster.newDatabase();
+      const dump = `${OFF}; BEGIN; ${FAMILY}; INSERT INTO posts VALUES (2, 9); COMMIT;`;
+      await withClient((client) => client.executeMultiple(dump))(target(database));
+      assert.equal(await postsIn(database), 2);
+    });
+
     it("not one of many lone PRAGMAs passes", async () => {
       await withClient(async (client) => {
         for (let round = 0; round < 500; round++) {
@@ -318,6 +381,45 @@ for (const scheme of ["http", "ws"]) {
     });
   });
 }
+
+describe("a script over HTTP that fails before it has turned foreign keys on again", () => {
+  const FAILING = `${OFF}; BEGIN; ${DELETE}; SELECT absent; COMMIT; ${ON}`;
+
+  it("ends its stream", async () => {
+    const database = await cluster.newDatabase(FAMILY);
+    const stream = database.stream();
+    assert.equal((await stream.request({ type: "sequence", sql: FAILING })).type, "error");
+    assert.equal((await stream.failure(DELETE)).code, "STREAM_EXPIRED");
+    await database.column("UPDATE users SET age = 4");
+    assert.deepEqual(await database.column("SELECT age FROM users, posts"), [4]);
+  });
+
+  it("and @tursodatabase/serverless hears of that, even after its ROLLBACK", async () => {
+    const database = await cluster.newDatabase(FAMILY);
+    const db = serverless({ url: database.url(), authToken: database.token });
+    await assert.rejects(db.exec(FAILING), /no such column/);
+    await assert.rejects(db.exec(DELETE), /expired/);
+    await db.exec("ROLLBACK");
+    await assert.rejects(db.exec(DELETE));
+    await db.exec("UPDATE users SET age = 4");
+    assert.deepEqual(await database.column("SELECT age FROM users, posts"), [4]);
+  });
+});
+
+describe("flotilla shell", () => {
+  it("keeps foreign keys as it is told, and loads a dump beside other tables", async () => {
+    const database = await cluster.newDatabase(`${FAMILY}; INSERT INTO users (id) VALUES (2);
+      INSERT INTO posts VALUES (2, 2)`);
+    const script = [OFF, "BEGIN", ON, "COMMIT", `${DELETE} WHERE id = 1`, ON, DELETE];
+    const dump = [OFF, "BEGIN", "INSERT INTO posts VALUES (3, 9)", "COMMIT"];
+    const { status, stderr } = await run(["shell", database.name], {
+      env: envOf(database),
+      input: [...script, ...dump].join(";\n"),
+    });
+    assert.equal(status, 0, stderr);
+    assert.deepEqual(await database.column("SELECT id FROM posts"), [1, 3]);
+  });
+});
 
 describe("a stream of a token that has foreign keys off", () => {
   const SETTING = "PRAGMA foreign_keys";

@@ -33,6 +33,7 @@ public final class AccountClient {
   public record Grant(
       boolean readOnly, String expiration, List<Rule> rules, boolean foreignKeysOff) {
     public static final Grant FULL = new Grant(false, "never");
+    public static final Grant KEYS_OFF = new Grant(false, "never", List.of(), true);
 
     public Grant(boolean readOnly, String expiration) {
       this(readOnly, expiration, List.of());

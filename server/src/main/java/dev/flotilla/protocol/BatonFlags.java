@@ -106,6 +106,21 @@ public record BatonFlags(
     return before("expired");
   }
 
+  /**
+   * The baton of a stream that its host has ended for a setting's sake. As with a tied one, the
+   * news outlasts a {@code ROLLBACK}.
+   */
+  public static String ofEndedStream(boolean isTracked, boolean inTransaction) {
+    Tracking tracking = inTransaction ? Tracking.IN_TRANSACTION : Tracking.AUTOCOMMIT;
+    return new BatonFlags(
+            isTracked ? tracking : Tracking.NONE,
+            /* hasKeysOff= */ false,
+            /* isTied= */ true,
+            /* holdsLock= */ false,
+            /* isNew= */ false)
+        .deadBaton();
+  }
+
   /** The baton of a transaction that has been lost. */
   public static String lost(String lastBaton) {
     return Tracking.LOST.text + lastBaton;

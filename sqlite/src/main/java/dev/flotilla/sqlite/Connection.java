@@ -632,10 +632,20 @@ public final class Connection implements AutoCloseable {
   }
 
   public void setHistory(History history) {
+    setCounters(history);
+    setForeignKeys(history.foreignKeys());
+  }
+
+  /** Unlike the PRAGMA, it works in a transaction too. A change expires all statements. */
+  public void setForeignKeys(boolean on) {
+    configure(DBCONFIG_ENABLE_FKEY, on);
+  }
+
+  /** Sets all of a history but {@code foreign_keys}. */
+  public void setCounters(History history) {
     setCounters(history.lastInsertRowid(), history.totalChanges());
     inheritedAsOf = history.totalChanges();
     inheritedChanges = history.changes();
-    configure(DBCONFIG_ENABLE_FKEY, history.foreignKeys());
   }
 
   void setCounters(long lastInsertRowid, long totalChanges) {

@@ -50,7 +50,9 @@ record AgentSql(Target target) {
   }
 
   JsonNode read(String database, JsonNode statement) throws IOException {
-    Reply<Answer> reply = target.database(database, READER).execute(parse(statement)).join();
+    Sql sql = parse(statement);
+    AgentPragmas.checkStatements(List.of(sql.text()));
+    Reply<Answer> reply = target.database(database, READER).execute(sql).join();
     return view(checked(reply).rows(0), MAX_CHARS);
   }
 
@@ -62,6 +64,7 @@ record AgentSql(Target target) {
           !TRANSACTION_VERBS.contains(Ascii.toLowerCase(SqlTokens.ofStatement(each.text()).next())),
           "the statements are one transaction, so none may begin or end one");
     }
+    AgentPragmas.checkStatements(all.stream().map(Sql::text).toList());
     DatabaseClient client = target.database(database, WRITER).withKey(UUID.randomUUID().toString());
     Reply<Answer> first = client.transaction(all).join();
     Reply<Answer> last = first.unknown() ? client.transaction(all).join() : first;

@@ -56,6 +56,7 @@ final class AgentTools {
   /** A job has foreign keys off while it runs, which the rebuild of a table needs. */
   private JsonNode migrate(String database, ManagementClient own, ObjectNode arguments)
       throws InterruptedException {
+    AgentPragmas.checkMigration(arguments.path("sql").asText());
     var _ = own.get(); // A job passes over an unknown name in silence.
     ObjectNode wanted = arguments.without("database");
     wanted.putObject("select").putArray("names").add(database);

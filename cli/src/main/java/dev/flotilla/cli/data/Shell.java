@@ -14,6 +14,8 @@ import dev.flotilla.client.Reply;
 import dev.flotilla.client.Result;
 import dev.flotilla.client.Sql;
 import dev.flotilla.runtime.SqlSplitter;
+import dev.flotilla.sql.text.ForeignKeysPragma;
+import java.io.IOException;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
@@ -51,14 +53,23 @@ public final class Shell implements AutoCloseable {
     }
   }
 
+  /** Gives the same database with a token that has foreign keys off. */
+  interface Minter {
+    DatabaseClient withKeysOff() throws IOException;
+  }
+
   private final DatabaseClient database;
+  private final Minter minter;
   private final SqlSplitter splitter = new SqlSplitter();
   private @Nullable String baton;
+  private @Nullable DatabaseClient withKeysOff;
   private boolean inTransaction;
+  private boolean hasKeysOff;
   private boolean json;
   private boolean timer;
 
-  Shell(DatabaseClient database, boolean json) {
+  Shell(DatabaseClient database, Minter minter, boolean json) {
+    this.minter = minter;
     this.database = database;
     this.json = json;
   }
@@ -99,6 +110,7 @@ public final class Shell implements AutoCloseable {
   @Override
   public void close() {
     inTransaction = false;
+    hasKeysOff = false;
     if (baton != null) {
       database.stream(baton, List.of(), /* close= */ true).join();
       baton = null;
@@ -141,8 +153,13 @@ public final class Shell implements AutoCloseable {
   }
 
   private void run(Sql sql, Consumer<Result.Rows> printer) throws FailedException {
+    boolean wantsKeysOff =
+        inTransaction
+            ? hasKeysOff
+            : ForeignKeysPragma.turnsOn(sql.text()).map(on -> !on).orElse(hasKeysOff);
+    DatabaseClient client = wantsKeysOff ? withKeysOff() : database;
     Stopwatch stopwatch = Stopwatch.createStarted();
-    Reply<DatabaseClient.Step> reply = database.step(baton, sql).join();
+    Reply<DatabaseClient.Step> reply = client.step(baton, sql).join();
     stopwatch.stop();
     if (!reply.ok()) {
       String lost = baton == null ? "" : "\nThe connection is lost, with any open transaction.";
@@ -156,9 +173,23 @@ public final class Shell implements AutoCloseable {
       String unknown = UNKNOWN_OUTCOMES.contains(code) ? Wording.OUTCOME_UNKNOWN : "";
       throw new FailedException(Table.printable(message) + " (" + code + ")" + unknown);
     }
+    hasKeysOff = wantsKeysOff;
     printer.accept(answer.rows(0));
     if (timer) {
       System.err.println("Took " + stopwatch);
+    }
+  }
+
+  /** Over HTTP, only such a token may leave the keys off. The stream goes on under either. */
+  private DatabaseClient withKeysOff() throws FailedException {
+    try {
+      if (withKeysOff == null) {
+        withKeysOff = minter.withKeysOff();
+      }
+      return withKeysOff;
+    } catch (IOException | Reply.FailedException e) {
+      throw new FailedException(
+          "foreign keys are still on, since no token was minted for that: " + e.getMessage());
     }
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.flotilla.cli.remote.Target;
 import dev.flotilla.cli.terminal.Prompt;
 import dev.flotilla.cli.terminal.Wording;
+import dev.flotilla.client.AccountClient.Grant;
 import dev.flotilla.runtime.SqlSplitter;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
@@ -73,7 +74,8 @@ public final class ShellCommand implements Callable<Integer> {
           "the SQL is not UTF-8 text, so nothing was run; if U+FFFD is meant, send it on standard"
               + " input");
     }
-    try (Shell shell = new Shell(target.database(database), target.isJson())) {
+    Shell.Minter minter = () -> target.database(database, Grant.KEYS_OFF);
+    try (Shell shell = new Shell(target.database(database), minter, target.isJson())) {
       if (sql != null) {
         runScript(shell, ScriptLines.exactly(sql));
       } else if (Prompt.terminal().isEmpty()) {

@@ -25,6 +25,9 @@ public final class Access {
   /** Once it is shared, only the node's loop writes it. */
   volatile @Nullable Route lastRoute;
 
+  /** It is kept for its own last route. */
+  private volatile @Nullable Access closingUnseen;
+
   /**
    * @param route carried by a database token; without one the name is looked up
    * @param groupGeneration of a group token
@@ -77,9 +80,14 @@ public final class Access {
     return with(grant.toBuilder().setRefusesInfinity(true).build());
   }
 
-  /** The same leave, for a pipeline whose stream the client's driver may close next. */
+  /** The same leave, for a pipeline whose stream the client's driver may close or leave next. */
   public Access closingUnseen() {
-    return with(grant.toBuilder().setMayCloseUnseen(true).build());
+    Access kept = closingUnseen;
+    if (kept == null) {
+      kept = with(grant.toBuilder().setMayCloseUnseen(true).build());
+      closingUnseen = kept;
+    }
+    return kept;
   }
 
   private Access with(Grant changed) {

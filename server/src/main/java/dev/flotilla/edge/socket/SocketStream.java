@@ -261,7 +261,12 @@ final class SocketStream {
     for (Pending pending : pipeline) {
       WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
     }
-    boolean mayLeaveKeysOff = mayLeaveKeysOff(requests);
+    boolean mayTurnKeysOff = mayTurnKeysOff(requests);
+    KeysLeftOff keys =
+        mayTurnKeysOff && requests.size() <= MAX_READ_BYTES
+            ? KeysLeftOff.by(requests, Map.of(), /* inTransaction= */ false)
+            : null;
+    boolean mayLeaveKeysOff = keys == null ? mayTurnKeysOff : keys.areWantedOff();
     if (mayLeaveKeysOff && hold == null && !isClosing) {
       pipeline.reversed().forEach(waiting::addFirst);
       hold = gate.awaitMessagesInFlight();
@@ -269,16 +274,15 @@ final class SocketStream {
       return;
     }
     hold = null;
-    send(pipeline, requests, mayLeaveKeysOff && requests.size() <= MAX_READ_BYTES);
+    // A dump's stream may close later, and only its host knows whether it is one.
+    send(pipeline, requests, keys != null && keys.areWantedOff() && !keys.endsWithCommit());
   }
 
-  private boolean mayLeaveKeysOff(Buffer requests) {
+  private boolean mayTurnKeysOff(Buffer requests) {
     return KeysLeftOff.mayBeIn(requests)
         && !access.get().grant().getForeignKeysOff()
         && !access.get().grant().getReadOnly()
-        && !BatonFlags.carriesKeysOff(baton)
-        && (requests.size() > MAX_READ_BYTES
-            || KeysLeftOff.by(requests, Map.of(), /* inTransaction= */ false));
+        && !BatonFlags.carriesKeysOff(baton);
   }
 
   private void reportIfKeysOffLost() {

@@ -18,7 +18,6 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StmtResult;
-import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResponse;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.job.JobScript;
@@ -87,12 +86,17 @@ final class JobPipeline {
       check(BROKEN_KEY, TargetState.FAILED, "SQLITE_CONSTRAINT_FOREIGNKEY");
     }
     chain(terms.getReadOnly() ? "ROLLBACK" : "COMMIT", false);
-    encoded =
-        PipelineRequest.newBuilder()
-            .addRequests(StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(steps)))
-            .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()))
-            .build()
-            .toByteString();
+    PipelineRequest.Builder pipeline = PipelineRequest.newBuilder();
+    pipeline.addRequestsBuilder().setBatch(RunBatch.newBuilder().setBatch(steps));
+    if (!terms.getReadOnly()) {
+      // No request may leave them off. It is no step, since its failure would not undo the commit.
+      pipeline
+          .addRequestsBuilder()
+          .getExecuteBuilder()
+          .setStmt(Stmt.newBuilder().setSql("PRAGMA foreign_keys = ON"));
+    }
+    pipeline.addRequestsBuilder().setClose(Nothing.getDefaultInstance());
+    encoded = pipeline.build().toByteString();
   }
 
   Buffer requests() {

@@ -138,7 +138,7 @@ public final class PipelineTerms implements AnswerWriter.Terms {
     return grant.getForeignKeysOff();
   }
 
-  /** Whether the client's driver may close the stream after this pipeline, unasked. */
+  /** Whether the client's driver may close or leave the stream after this pipeline, unasked. */
   public boolean mayCloseUnseen() {
     return grant.getMayCloseUnseen();
   }

@@ -41,6 +41,9 @@ public final class Runner {
   private final DatabaseFile file;
   private final TransactionTally tally;
 
+  /** Whether foreign keys are off only for the statement that is under way. */
+  private boolean hasSuspendedKeys;
+
   Runner(
       Connection connection,
       Sandbox sandbox,
@@ -96,14 +99,33 @@ public final class Runner {
   /** Gives up a statement that has done nothing, as if it had never been started. */
   public void dropUnstarted() {
     keepingHistory(started()::release);
-    execution.end();
+    endExecution();
   }
 
   /** Resetting a write zeroes {@code changes()}. */
   private void keepingHistory(Runnable reset) {
     Connection.History history = connection.history();
     reset.run();
-    connection.setHistory(history);
+    connection.setCounters(history);
+  }
+
+  /**
+   * A token with the keys off is for rebuilding tables, but some tools turn them on as they
+   * connect. SQLite compiles the DROP again as it starts, and then runs no ON DELETE action.
+   */
+  private void suspendKeysFor(Prepared prepared) {
+    if (prepared.kind() == Kind.DROP && sandbox.terms().beginsWithKeysOff() && hasForeignKeys()) {
+      hasSuspendedKeys = true;
+      connection.setForeignKeys(false);
+    }
+  }
+
+  private void endExecution() {
+    if (hasSuspendedKeys) {
+      hasSuspendedKeys = false;
+      connection.setForeignKeys(true);
+    }
+    execution.end();
   }
 
   /** The statement that is ready for {@link #advance}. */
@@ -239,6 +261,7 @@ public final class Runner {
         request.bind(prepared);
       }
       execution.begin(prepared, request != null && request.wantsRows(), innerCheck);
+      suspendKeysFor(prepared);
     } catch (RuntimeException e) {
       sandbox.terms().onRejected(prepared.shape());
       prepared.release();
@@ -253,7 +276,7 @@ public final class Runner {
       // Only the client's ROLLBACK comes this far, and nothing is left for it to undo.
       transaction.onFinished();
       prepared.release();
-      execution.end();
+      endExecution();
       return true;
     }
     PipelineTerms terms = sandbox.terms();
@@ -330,7 +353,7 @@ public final class Runner {
 
   private void endStatement(boolean succeeded) {
     Prepared prepared = execution.prepared();
-    execution.end();
+    endExecution();
     if (!succeeded) {
       // Otherwise the rows would be counted for the statement's next run, which may be another
       // database's.

@@ -19,11 +19,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Tells from its statements whether a pipeline turns foreign keys off and leaves them so. If its
- * stream then closes, the client's next statements would run with the keys on, and cascade.
- *
- * <p>A pipeline that ends with a {@code COMMIT} does not count. That is how a dump ends, and its
- * {@code PRAGMA} was meant for that transaction.
+ * Tells from its statements whether a pipeline turns foreign keys off and leaves them so. {@link
+ * KeysRule} says what follows from that.
  */
 public final class KeysLeftOff {
   /** The words that explain a refusal, but for when the stream has closed. */
@@ -39,7 +36,8 @@ public final class KeysLeftOff {
 
   private final Map<Integer, String> storedSql;
   private boolean inTransaction;
-  private boolean keysOff;
+  private boolean areOff;
+  private boolean areWantedOff;
   private boolean endsWithCommit;
 
   private KeysLeftOff(Map<Integer, String> storedSql, boolean inTransaction) {
@@ -72,7 +70,8 @@ public final class KeysLeftOff {
    * @param requests an encoded {@code PipelineRequest}
    * @param storedSql what the stream has stored before the first of them
    */
-  public static boolean by(Buffer requests, Map<Integer, String> storedSql, boolean inTransaction) {
+  public static KeysLeftOff by(
+      Buffer requests, Map<Integer, String> storedSql, boolean inTransaction) {
     KeysLeftOff reader = new KeysLeftOff(storedSql, inTransaction);
     WireReader request = new WireReader();
     for (WireReader all = new WireReader().open(requests); all.next(); ) {
@@ -84,7 +83,21 @@ public final class KeysLeftOff {
         reader.read(type, request.enter(request));
       }
     }
-    return reader.keysOff && !reader.endsWithCommit;
+    return reader;
+  }
+
+  boolean areOff() {
+    return areOff;
+  }
+
+  /** The same, unless it has last asked for them in a transaction, where SQLite ignores that. */
+  public boolean areWantedOff() {
+    return areWantedOff;
+  }
+
+  /** That is how a dump ends, whose {@code PRAGMA} was meant for its one transaction. */
+  public boolean endsWithCommit() {
+    return endsWithCommit;
   }
 
   private void read(int type, WireReader request) {
@@ -142,9 +155,15 @@ public final class KeysLeftOff {
     } else if (tokens.isAt("BEGIN")) {
       inTransaction = true;
     } else {
-      // In a transaction, SQLite turns nothing off. IgnoredKeysPragma sees to that.
-      ForeignKeysPragma.turnsOn(tokens)
-          .ifPresent(on -> keysOff = !on && (keysOff || !inTransaction));
+      ForeignKeysPragma.turnsOn(tokens).ifPresent(this::onPragma);
     }
+  }
+
+  /** In a transaction, SQLite turns nothing off. {@link IgnoredKeysPragma} sees to that. */
+  private void onPragma(boolean turnsOn) {
+    if (!inTransaction) {
+      areOff = !turnsOn;
+    }
+    areWantedOff = areOff && !turnsOn;
   }
 }

@@ -1,11 +1,11 @@
 package dev.flotilla.sql.pipeline;
 
 import static dev.flotilla.sql.resource.SqlFailure.Code.PROTOCOL_ERROR;
-import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.protocol.AutocommitQuestion;
+import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
@@ -30,6 +30,7 @@ import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
+import dev.flotilla.wire.shard.Answer;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ final class Pipeline {
   private final WireReader requests = new WireReader();
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
+  private final KeysRule keysRule;
   private final BatchSteps batch = new BatchSteps();
   private final DroppedParents droppedParents = new DroppedParents();
   private final IgnoredKeysPragma ignoredPragma = new IgnoredKeysPragma();
@@ -62,9 +64,6 @@ final class Pipeline {
   private boolean closedStream;
   private boolean hasPushed;
   private boolean hasSeenToBacklog;
-  private boolean hasCheckedKeys;
-  private boolean losesKeys;
-  private boolean cameWithStoredSql;
 
   // The current request: its type, where its result and the fields within that start, and its work.
   private int type;
@@ -87,6 +86,7 @@ final class Pipeline {
     this.terms = terms;
     this.answer = terms.answer();
     this.statement = new StatementRequest(storedSql);
+    this.keysRule = new KeysRule(session, storedSql, terms);
     terms.setMayHaveLostStream(this::isServerless);
   }
 
@@ -97,8 +97,7 @@ final class Pipeline {
     closedStream = false;
     hasPushed = false;
     hasSeenToBacklog = false;
-    hasCheckedKeys = false;
-    cameWithStoredSql = storedSql.bytes() > 0;
+    keysRule.start();
   }
 
   boolean advance() {
@@ -124,6 +123,9 @@ final class Pipeline {
     if (hasPushed) {
       // Its client neither goes on with the stream nor closes it.
       closeStream();
+    }
+    if (!closedStream && keysRule.mustEndStream()) {
+      expireStream(out);
     }
     drop();
     return true;
@@ -182,6 +184,13 @@ final class Pipeline {
     closedStream = true;
   }
 
+  /** With no baton at all, its client would go on in a new stream, and hear of nothing. */
+  private void expireStream(Buffer out) {
+    String baton = BatonFlags.ofEndedStream(isServerless(), session.inTransaction());
+    closeStream();
+    WireWriter.string(out, Answer.BATON_FIELD_NUMBER, baton);
+  }
+
   private DescribeResult describe() {
     try {
       return session.runner().describe(statement);
@@ -193,7 +202,7 @@ final class Pipeline {
   }
 
   private boolean isReady() {
-    checkKeysAreNotLost();
+    keysRule.check(requireNonNull(allRequests));
     if (!waiting && !session.upgradeIndexes()) {
       return false;
     }
@@ -202,30 +211,6 @@ final class Pipeline {
     }
     hasSeenToBacklog = true;
     return true;
-  }
-
-  /** Refuses all the SQL of a pipeline that turns foreign keys off and whose stream then closes. */
-  private void checkKeysAreNotLost() {
-    if (!hasCheckedKeys) {
-      losesKeys = turnsKeysOffAndCloses(requireNonNull(allRequests));
-      hasCheckedKeys = true;
-    }
-    if (losesKeys) {
-      throw SQLITE_CONSTRAINT.because(
-          "nothing was run: PRAGMA foreign_keys = OFF would end with this request's stream, "
-              + KeysLeftOff.CONSEQUENCE);
-    }
-  }
-
-  private boolean turnsKeysOffAndCloses(Buffer all) {
-    // A token for tables is refused the PRAGMA itself.
-    return (cameWithStoredSql || KeysLeftOff.mayBeIn(all))
-        && !terms.isReadOnly()
-        && terms.tableRules() == null
-        && !terms.beginsWithKeysOff()
-        && session.hasForeignKeys()
-        && (terms.mayCloseUnseen() || hasClose(all))
-        && KeysLeftOff.by(all, storedSql.texts(), session.inTransaction());
   }
 
   /** Runs the statement in one field of {@code parent}, and writes its result as another. */
@@ -453,7 +438,7 @@ final class Pipeline {
     return text.toLowerCase(Locale.ROOT).contains(lowerCaseWord);
   }
 
-  private static boolean hasClose(Buffer all) {
+  static boolean hasClose(Buffer all) {
     WireReader list = new WireReader().open(all);
     WireReader each = new WireReader();
     while (list.next(PipelineRequest.REQUESTS_FIELD_NUMBER)) {

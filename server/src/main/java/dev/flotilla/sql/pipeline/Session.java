@@ -80,7 +80,10 @@ public interface Session extends AutoCloseable {
    */
   Progress advance(boolean brief);
 
-  /** Whether the pipeline had a {@code close}, which has rolled back any open transaction. */
+  /**
+   * Whether the pipeline has ended its stream, which has rolled back any open transaction. If its
+   * client does not expect that, the answer has a dead baton.
+   */
   boolean closedStream();
 
   /** Whether an explicit transaction is open, or lost and not yet rolled back by the client. */

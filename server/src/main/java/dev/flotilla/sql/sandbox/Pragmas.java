@@ -7,7 +7,7 @@ import dev.flotilla.sql.text.ForeignKeysPragma;
 import org.jspecify.annotations.Nullable;
 
 /** What a tenant may do with each PRAGMA. */
-final class Pragmas {
+public final class Pragmas {
   enum Rule {
     /** The pragma inspects or changes the database, and leaves nothing on the connection. */
     OPEN(
@@ -77,6 +77,16 @@ final class Pragmas {
 
   static Rule rule(String name) {
     return RULES.getOrDefault(name, Rule.UNKNOWN);
+  }
+
+  /**
+   * Whether it names a setting that ends with its stream, and that SQLite would keep for longer.
+   */
+  public static boolean endsWithStream(String name) {
+    // The first is stored in a new database, and the second ends with its transaction anyway.
+    return rule(name) == Rule.STREAM
+        && !name.equals("auto_vacuum")
+        && !name.equals("defer_foreign_keys");
   }
 
   /** Whether it tells nothing that the schema's table does not. */

@@ -25,19 +25,8 @@ public final class ForeignKeysPragma {
 
   /** The same, at the start of a statement. It moves past a part of it, if that is a PRAGMA. */
   public static Optional<Boolean> turnsOn(SqlTokens tokens) {
-    if (!tokens.skip("PRAGMA")) {
-      return Optional.empty();
-    }
-    String name = tokens.nextName();
-    if (tokens.skip(".")) {
-      name = tokens.nextName();
-    }
-    if (!name.equals(NAME) || !tokens.isAtAny("=", "(")) {
-      return Optional.empty();
-    }
-    while (tokens.isAtAny("=", "(", "+")) {
-      tokens.next();
-    }
-    return Optional.of(ON.contains(tokens.nextName()));
+    return PragmaSetting.at(tokens)
+        .filter(setting -> setting.name().equals(NAME))
+        .map(setting -> ON.contains(setting.value()));
   }
 }

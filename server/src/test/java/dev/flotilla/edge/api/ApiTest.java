@@ -199,13 +199,17 @@ class ApiTest {
     assertThat(rig.peers.queries.getFirst().getGrant().getRefusesInfinity()).isEqualTo(refuses);
   }
 
+  /** The edge has no URL to give libSQL here, and a client with no name takes the shortcut. */
   @ParameterizedTest
-  @CsvSource({"libsql-remote-go-1a2b3c, true", "libsql-remote-0.9.0, false", "other-1.0, false"})
-  void aHostIsToldIfAPoolMayCloseANewStream(String version, boolean mayClose) {
-    String path = "/db/acme/my--app/v2/pipeline";
-    wire.call("POST", path, rig.groupToken(), EMPTY, "X-Libsql-Client-Version: " + version);
+  @CsvSource({
+    "X-Libsql-Client-Version: libsql-remote-go-1a2b3c",
+    "X-Libsql-Client-Version: libsql-remote-0.9.0",
+    "User-Agent: any"
+  })
+  void aHostIsToldThatADriverMayCloseItsStreamUnseen(String header) {
+    wire.call("POST", "/db/acme/my--app/v2/pipeline", rig.groupToken(), EMPTY, header);
 
-    assertThat(rig.peers.queries.getFirst().getGrant().getMayCloseUnseen()).isEqualTo(mayClose);
+    assertThat(rig.peers.queries.getFirst().getGrant().getMayCloseUnseen()).isTrue();
   }
 
   @Test

@@ -6,7 +6,6 @@ import static dev.flotilla.sql.Requests.execute;
 import static dev.flotilla.sql.Requests.sequence;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.Requests;
 import dev.flotilla.sql.Run;
 import dev.flotilla.sql.SessionFixture;
@@ -67,6 +66,7 @@ final class ForeignKeysOffTest extends SessionFixture {
         "PRAGMA foreign_keys = OFF; CREATE TABLE t (x) -- ; COMMIT",
         "PRAGMA foreign_keys = OFF; BEGIN; COMMIT; CREATE TABLE t (x)",
         "BEGIN; COMMIT; PRAGMA foreign_keys = OFF",
+        "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM parent; COMMIT",
         "PRAGMA foreign_keys = OFF; CREATE TEMP TRIGGER t AFTER DELETE ON log BEGIN SELECT 1; END"
       })
   void soIsAScriptThatLeavesThemOffAndNoneOfItRuns(String script) {
@@ -100,7 +100,7 @@ final class ForeignKeysOffTest extends SessionFixture {
   @ValueSource(
       strings = {
         "PRAGMA foreign_keys = OFF; DELETE FROM parent; PRAGMA foreign_keys = ON",
-        "PRAGMA foreign_keys=OFF;\nBEGIN TRANSACTION;\nDELETE FROM parent;\nCOMMIT;\n-- the end\n",
+        "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM parent; PRAGMA foreign_keys = ON; COMMIT",
         "PRAGMA foreign_keys = OFF; CREATE TRIGGER t AFTER DELETE ON log BEGIN SELECT CASE 1 WHEN 1"
             + " THEN 2 END; END; PRAGMA foreign_keys = 1",
         "INSERT INTO log VALUES (1, '; PRAGMA foreign_keys = OFF') /* ; PRAGMA foreign_keys = 0 */",
@@ -121,30 +121,70 @@ final class ForeignKeysOffTest extends SessionFixture {
     assertThat(children()).isEqualTo("1");
   }
 
-  @Test
-  void aPragmaIsRefusedIfItsDriverMayCloseTheStreamUnseen() {
-    Client pooled = connect();
-    pooled.grant = Grant.newBuilder().setMayCloseUnseen(true).build();
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        OFF,
+        "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM parent",
+        "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM parent; COMMIT",
+        "PRAGMA foreign_keys = OFF; BEGIN; DELETE FROM parent; PRAGMA foreign_keys = ON; COMMIT",
+        "INSERT INTO log VALUES (1, 1); PRAGMA foreign_keys = ON; PRAGMA foreign_keys = OFF"
+      })
+  void overHttpNoRequestOfAStreamMayEndWithThemOff(String script) {
+    Client client = overHttp();
+    for (int request = 0; request < 2; request++) {
+      assertThat(errorsOf(client, sequence(script)))
+          .singleElement()
+          .asString()
+          .contains(LOST, "--foreign-keys-off");
+      assertThat(client.query("PRAGMA foreign_keys")).isEqualTo("1");
+    }
+    assertThat(database.commits).isEmpty();
+  }
 
-    assertThat(pooled.error(OFF)).contains(LOST, "--foreign-keys-off");
-    assertThat(pooled.query("PRAGMA foreign_keys")).isEqualTo("1");
-    assertThat(errorsOf(pooled, batchOf(OFF, "DELETE FROM parent", ON))).isEmpty();
+  @Test
+  void oneThatTurnsThemOnAgainKeepsItsStream() {
+    Client client = overHttp();
+
+    assertThat(errorsOf(client, batchOf(OFF, "DELETE FROM parent", ON))).isEmpty();
+    assertThat(client.session.closedStream()).isFalse();
     assertThat(children()).isEqualTo("1");
   }
 
-  /** The requests of {@code @libsql/kysely-libsql} 0.3.0 over HTTP. It ignores a close's answer. */
-  @Test
-  @ExpectedToFail("the children")
-  void aDeleteKeepsTheChildrenAfterAnUnknownDriverHasClosedThePragmasStream() {
-    for (String sql : List.of(OFF, "DELETE FROM parent", ON)) {
-      Client stream = connect();
-      if (!errorsOf(stream, execute(sql)).isEmpty()) {
-        break;
-      }
-      var _ = errorsOf(stream, CLOSE);
-    }
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT absent", "BEGIN; DELETE FROM parent; SELECT absent; COMMIT"})
+  void oneThatFailsBeforeThatEndsIt(String work) {
+    Client client = overHttp();
 
-    assertThat(children()).as("the children").isEqualTo("1");
+    assertThat(errorsOf(client, sequence(OFF + ";" + work + ";" + ON))).hasSize(1);
+    assertThat(client.session.closedStream()).isTrue();
+    assertThat(connect().query("SELECT count(*) FROM parent")).isEqualTo("1");
+  }
+
+  @Test
+  void aStreamThatHadThemOffAlreadyGoesOnSo() {
+    Client client = overHttp();
+    client.session.unpack(StreamState.newBuilder().setForeignKeysOff(true).build());
+    client.run("DELETE FROM parent");
+
+    assertThat(client.session.closedStream()).isFalse();
+    assertThat(children()).isEqualTo("1");
+  }
+
+  @Test
+  void aDumpMayCloseItsStreamOnlyIfTheDatabaseHadNoTables() {
+    StreamRequest dump =
+        sequence("PRAGMA foreign_keys=OFF;\nBEGIN;\nCREATE TABLE t (x);\nCOMMIT;\n-- the end\n");
+    assertThat(errorsOf(connect(), dump, CLOSE)).singleElement().asString().contains(LOST);
+    assertThat(database.commits).isEmpty();
+
+    connect("CREATE TABLE counted (id INTEGER PRIMARY KEY AUTOINCREMENT); DROP TRIGGER purge");
+    for (String table : List.of("counted", "child", "parent", "tree", "strict", "log", "inbox")) {
+      connect("DROP TABLE " + table);
+    }
+    assertThat(errorsOf(overHttp(), dump)).singleElement().asString().contains(LOST);
+    assertThat(errorsOf(overHttp(), dump, CLOSE)).isEmpty();
+    assertThat(errorsOf(overHttp(), dump, CLOSE)).singleElement().asString().contains(LOST);
   }
 
   @Test
@@ -235,12 +275,51 @@ final class ForeignKeysOffTest extends SessionFixture {
     assertThat(children()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE parent", "BEGIN; DROP TABLE parent; COMMIT"})
+  void itsDropRunsNoActionEvenThen(String drop) {
+    connect("INSERT INTO log VALUES (1, 1); INSERT INTO strict VALUES (1)");
+    Client migrator = migrator();
+    migrator.run(ON);
+
+    assertThat(errorsOf(migrator, sequence(drop))).isEmpty();
+    assertThat(children()).isEqualTo("1");
+    assertThat(migrator.error("DELETE FROM log")).contains("FOREIGN KEY constraint failed");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO child VALUES (1)",
+        "INSERT INTO child VALUES (1); ALTER TABLE log ADD y"
+      })
+  void norDoesOneThatHasWaitedForTheLock(String meanwhile) {
+    Client migrator = migrator();
+    migrator.run(ON);
+    Client holder = connect("BEGIN IMMEDIATE");
+    Run drop = migrator.start(execute("DROP TABLE parent"));
+    assertThat(drop.advance()).isFalse();
+    assertThat(errorsOf(holder, sequence(meanwhile + "; COMMIT"))).isEmpty();
+
+    assertThat(drop.advance()).isTrue();
+    drop.release();
+    assertThat(drop.results().getFirst().hasOk()).isTrue();
+    assertThat(connect().query("SELECT count(*) FROM child")).isEqualTo("2");
+    assertThat(migrator.query("SELECT * FROM pragma_foreign_keys")).isEqualTo("1");
+  }
+
   @Test
   void itChangesNoStreamThatAnotherTokenBegan() {
     Client migrator = migrator();
     migrator.session.unpack(StreamState.getDefaultInstance());
 
     assertThat(migrator.query("PRAGMA foreign_keys")).isEqualTo("1");
+  }
+
+  private Client overHttp() {
+    Client client = connect();
+    client.grant = Grant.newBuilder().setMayCloseUnseen(true).build();
+    return client;
   }
 
   private Client migrator() {

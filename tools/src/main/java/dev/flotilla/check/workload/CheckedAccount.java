@@ -254,6 +254,18 @@ final class CheckedAccount {
         "mint a token", edge -> at(edge).mintDatabaseToken(name.database(), Grant.FULL));
   }
 
+  /** The database as a token with foreign keys off reaches it. The run cannot do without it. */
+  CheckedDatabase withKeysOff(CheckedDatabase database, PhaseEnd deadline) {
+    String name = database.name().database();
+    Timed<String> minted =
+        deadline.retry(
+            () ->
+                edges.chore(
+                    "mint a token", edge -> at(edge).mintDatabaseToken(name, Grant.KEYS_OFF)),
+            done -> !done.exchange().inconclusive());
+    return new CheckedDatabase(database.name(), database.id(), required(minted));
+  }
+
   RecordedCall rotate(Name name) {
     return edges.chore("rotate tokens", edge -> at(edge).rotateTokens(name.database())).exchange();
   }

@@ -21,9 +21,13 @@ final class Lingering {
   private final Edges edges;
   private final CheckedDatabase database;
 
+  /** It only opens the streams, so a new one in their place would have the keys on. */
+  private final CheckedDatabase withKeysOff;
+
   Lingering(Edges edges, CheckedAccount tenant, PhaseEnd setUp) {
     this.edges = edges;
     this.database = tenant.mustCreate("lingering", setUp);
+    this.withKeysOff = tenant.withKeysOff(database, setUp);
     tenant.prepare(database, setUp, Sql.of("CREATE TABLE IF NOT EXISTS marks (n)"));
   }
 
@@ -36,13 +40,13 @@ final class Lingering {
     String table = temporary ? "scraps" : "marks";
     while (!end.passed()) {
       long mark = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-      List<Sql> opening = new ArrayList<>(List.of(Sql.of("PRAGMA foreign_keys = OFF")));
+      List<Sql> opening = new ArrayList<>();
       if (temporary) {
         opening.add(Sql.of("CREATE TEMP TABLE scraps (n)"));
       }
       opening.add(Sql.of("INSERT INTO " + table + " (rowid) VALUES (?)", mark));
       Timed<Answer> opened =
-          edges.chore("open a stream", edge -> database.at(edge).stream(null, opening, false));
+          edges.chore("open a stream", edge -> withKeysOff.at(edge).stream(null, opening, false));
       if (opened.exchange().ok()) {
         follow(requireNonNull(opened.body()), table, mark, temporary, end);
       }

@@ -104,7 +104,7 @@ public final class HranaEndpoints {
     }
     try {
       QueryEndpoint endpoint =
-          new QueryEndpoint(authorize(request, target), target.format, /* isPooled= */ false);
+          new QueryEndpoint(authorize(request, target).closingUnseen(), target.format);
       known.put(key, endpoint);
       return shortcut.to(endpoint);
     } catch (Failure refusal) {
@@ -179,11 +179,11 @@ public final class HranaEndpoints {
         QueryShortcut.takes(target.format)
             ? LibsqlClient.of(request, access.grant(), urls, clientLoop.context())
             : null;
+    Access marked = libsql != null && libsql.carriesSetting() ? access : access.closingUnseen();
     QueryEndpoint endpoint =
         new QueryEndpoint(
-            LibsqlClient.readsInfinity(request) ? access : access.refusingInfinity(),
-            target.format,
-            LibsqlClient.isPooled(request));
+            LibsqlClient.readsInfinity(request) ? marked : marked.refusingInfinity(),
+            target.format);
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,

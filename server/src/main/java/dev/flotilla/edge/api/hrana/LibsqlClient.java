@@ -12,8 +12,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
-import dev.flotilla.wire.hrana.PipelineRequest;
-import dev.flotilla.wire.hrana.Stmt;
+import dev.flotilla.sql.text.ForeignKeysPragma;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.move.Baton;
@@ -29,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It closes its stream after each statement outside a transaction, so a migration would lose its
  * {@code PRAGMA foreign_keys = off} at once. All that the client keeps from one stream to the next
- * is a {@code base_url}, so that carries the setting. Where we cannot give a URL, the client is led
- * to keep its stream until the migration has ended.
+ * is a {@code base_url}, so that carries the setting. Where we cannot give a URL, it is refused as
+ * any other client is.
  *
  * <p>The URL follows the stream's baton, since a statement's text does not tell if it took effect.
  */
@@ -51,9 +50,6 @@ final class LibsqlClient {
           "content-length");
 
   private static final String KEYS = "foreign_keys";
-
-  /** How {@code migrate()} begins. Its one transaction follows, and then the opposite. */
-  private static final String MIGRATION = "PRAGMA foreign_keys=off";
 
   private static final int NAME_BYTES = 18;
 
@@ -91,12 +87,9 @@ final class LibsqlClient {
     return !request.header(HEADER).startsWith(FAMILY);
   }
 
-  /**
-   * libSQL's Go client closes its stream whenever {@code database/sql} takes its connection from
-   * the pool again, in a request whose answer nobody reads.
-   */
-  static boolean isPooled(RequestHead request) {
-    return request.header(HEADER).startsWith(FAMILY + "go-");
+  /** Whether the edge carries its {@code foreign_keys} from one stream to the next. */
+  boolean carriesSetting() {
+    return url.isPresent();
   }
 
   /** The baton with which its next stream begins. */
@@ -115,7 +108,7 @@ final class LibsqlClient {
     ClosingBatch batch = ClosingBatch.of(requests);
     closing = batch;
     if (batch == null) {
-      return keepingStream(requests);
+      return requests;
     }
     Boolean turnsOn = batch.turnsKeysOn();
     if (url.isPresent()) {
@@ -129,20 +122,6 @@ final class LibsqlClient {
       throw cannotKeepSetting();
     }
     return requests;
-  }
-
-  /** This client closes no stream after a statement with a column. */
-  private Buffer keepingStream(Buffer requests) {
-    WireReader field = new WireReader().open(requests);
-    return url.isEmpty()
-            && onlyDescribes(requests)
-            && field.next()
-            && field.enter(field).next()
-            && field.enter(field).next(Stmt.SQL_FIELD_NUMBER)
-            && field.until() - field.from() == MIGRATION.length()
-            && field.string().equals(MIGRATION)
-        ? describing("PRAGMA foreign_keys")
-        : requests;
   }
 
   /**
@@ -219,16 +198,10 @@ final class LibsqlClient {
     return !hasKeysOff && hasKeysOffIn(baton);
   }
 
-  private static Buffer describing(String sql) {
-    StreamRequest.Builder request = StreamRequest.newBuilder();
-    request.getDescribeBuilder().setSql(sql);
-    return Buffer.of(PipelineRequest.newBuilder().addRequests(request).build());
-  }
-
   private static Failure cannotKeepSetting() {
     return Code.BAD_REQUEST.because(
         "this client cannot keep foreign_keys off unless it uses the edge's own address, or a"
-            + " public_url that has https or a port; use migrate(), or a token that was minted with"
-            + " foreign_keys=off");
+            + " public_url that has https or a port. Instead, "
+            + ForeignKeysPragma.REMEDY);
   }
 }

@@ -90,7 +90,7 @@ public final class QueryBodies {
         .holding(
             endpoint.tenant(),
             requests.array().length,
-            () -> clientLoop.run(endpoint.accessFor(baton).checkCurrent(), sent, adapted, caller))
+            () -> clientLoop.run(endpoint.access().checkCurrent(), sent, adapted, caller))
         .thenCompose(result ->
             libsql == null
                 ? endFailedCommit(endpoint, requests, result)

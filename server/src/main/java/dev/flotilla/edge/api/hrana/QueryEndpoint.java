@@ -4,17 +4,8 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.hrana.BodyFormat;
 import dev.flotilla.limits.Tenant;
 
-/**
- * What the head of a query comes to.
- *
- * @param isPooled see {@link LibsqlClient#isPooled}
- */
-public record QueryEndpoint(Access access, BodyFormat format, boolean isPooled) {
-  /** A pool begins each use with no baton, so a program that sends one has kept its stream. */
-  Access accessFor(String baton) {
-    return isPooled && baton.isEmpty() ? access.closingUnseen() : access;
-  }
-
+/** What the head of a query comes to. */
+public record QueryEndpoint(Access access, BodyFormat format) {
   Tenant tenant() {
     return access.tenant();
   }
