@@ -15,6 +15,21 @@ public sealed interface Claims {
 
   String slug();
 
+  /** How many names its lists and maps have. Each takes far more heap than its text. */
+  default int names() {
+    return switch (this) {
+      case Api _ -> 0;
+      case ForDatabase database -> namesIn(database.tableRules());
+      case ForGroup group -> namesIn(group.tableRules());
+      case User user -> user.changes().size() + user.identity().claims().size();
+      case AppKey key -> key.changes().size() + key.issuer().claims().size();
+    };
+  }
+
+  private static int namesIn(@Nullable TableRules rules) {
+    return rules == null ? 0 : rules.getOnTableCount();
+  }
+
   /**
    * Manages an account. It cannot run SQL, but can mint the tokens that do.
    *

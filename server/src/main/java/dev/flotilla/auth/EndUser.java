@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.regex.Pattern;
 
@@ -12,7 +13,8 @@ import java.util.regex.Pattern;
  * Who an end user is, as stored operations see it.
  *
  * @param sub their {@code $uid}
- * @param claims each is their {@code $claim_NAME}. Nobody may change them.
+ * @param claims each is their {@code $claim_NAME}. Nobody may change them. A list or an object is
+ *     kept as its JSON, which is what SQL gets, and a thirtieth of the heap of its tree.
  */
 public record EndUser(String sub, ObjectNode claims) {
   private static final ObjectMapper JSON = new ObjectMapper();
@@ -33,6 +35,16 @@ public record EndUser(String sub, ObjectNode claims) {
         throw Code.BAD_REQUEST.because("SQL cannot hold the value of the claim " + name);
       }
     });
+    claims = withoutTrees(claims);
+  }
+
+  private static ObjectNode withoutTrees(ObjectNode claims) {
+    ObjectNode flat = JSON.createObjectNode();
+    claims.forEachEntry((name, value) ->
+        flat.set(
+            name,
+            value.isContainerNode() ? flat.rawValueNode(new RawValue(value.toString())) : value));
+    return flat;
   }
 
   static ObjectNode parseClaims(String json) {

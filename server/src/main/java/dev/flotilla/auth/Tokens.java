@@ -11,9 +11,11 @@ import com.auth0.jwt.algorithms.Algorithm;
 import com.auth0.jwt.interfaces.DecodedJWT;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
+import dev.flotilla.limits.HeapBudget;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.BytesCache;
 import dev.flotilla.runtime.Caches;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Reach;
 import dev.flotilla.wire.catalog.Route;
@@ -37,13 +39,17 @@ import org.jspecify.annotations.Nullable;
  * {@code kind}. A token holds no time of issue, so a repeated create can give its first answer.
  */
 public final class Tokens {
-  /** The length of the tokens that are kept. It is that of some 100,000 usual ones. */
-  private static final int CACHED_CHARS = 32 << 20;
+  /** What a name in a token's lists and maps takes of the heap, beside its letters. */
+  private static final int NAME_BYTES = 112;
+
+  /** No request's head has room for a longer one. A WebSocket's hello has, for megabytes. */
+  private static final int MAX_READ_CHARS = 12 << 10;
 
   /** A token has to fit in a request's headers. */
   private static final int MAX_CHARS = 8_000;
 
   private static final int JUST_MINTED = 256;
+  private static final int JUST_MINTED_BYTES = 2 << 10;
 
   /** Ends the kind of a token whose streams begin with foreign keys off. */
   private static final String KEYS_OFF = "-keys-off";
@@ -60,8 +66,10 @@ public final class Tokens {
     private final Claims claims;
     private final long expiresAtSeconds;
     private final Key key;
+    private final int heapBytes;
 
-    private Verified(Claims claims, long expiresAtSeconds, Key key) {
+    private Verified(String token, Claims claims, long expiresAtSeconds, Key key) {
+      this.heapBytes = token.length() * 3 / 2 + NAME_BYTES * claims.names();
       this.claims = claims;
       this.expiresAtSeconds = expiresAtSeconds;
       this.key = key;
@@ -69,6 +77,11 @@ public final class Tokens {
 
     public Claims claims() {
       return claims;
+    }
+
+    /** Roughly what it keeps of the heap, for which whoever holds it must pay. */
+    public int heapBytes() {
+      return heapBytes;
     }
 
     public long expiresAtSeconds() {
@@ -108,10 +121,13 @@ public final class Tokens {
   private final String signingKeyId;
   private final LongSupplier wallMillis;
   private final Cache<String, Verified> verified =
-      Caches.<String, Verified>weighed(CACHED_CHARS, (token, _) -> token.length()).build();
+      Caches.<String, Verified>weighed(
+              HeapBudget.TOKENS.bytes(), (token, it) -> token.length() + it.heapBytes)
+          .build();
 
   /** The token that a create gives usually comes back at once, and then need not be parsed. */
-  private final BytesCache<Verified> justMinted = new BytesCache<>(JUST_MINTED);
+  private final BytesCache<Verified> justMinted =
+      new BytesCache<>(JUST_MINTED, JUST_MINTED_BYTES, Verified::heapBytes);
 
   /** The first secret signs. Tokens that the others signed are still accepted. */
   public Tokens(List<String> secrets, LongSupplier wallMillis) {
@@ -182,7 +198,7 @@ public final class Tokens {
         && claims instanceof Claims.ForDatabase database
         && !database.readOnly()
         && database.tableRules() == null) {
-      justMinted.put(bytesOf(token), new Verified(claims, Long.MAX_VALUE, key));
+      justMinted.put(bytesOf(token), new Verified(token, claims, Long.MAX_VALUE, key));
     }
     return token;
   }
@@ -256,6 +272,9 @@ public final class Tokens {
    * here, since there are millions and each has one use, which its edge remembers.
    */
   public Verified open(String token) {
+    if (token.length() > MAX_READ_CHARS) {
+      throw malformed();
+    }
     Verified known = verified.getIfPresent(token);
     if (known == null) {
       known = requireNonNullElseGet(justMinted.get(bytesOf(token)), () -> checkSignature(token));
@@ -299,10 +318,14 @@ public final class Tokens {
               && SIGNATURE_ENDINGS.indexOf(signature.charAt(SIGNATURE_CHARS - 1)) >= 0);
     } catch (RuntimeException e) {
       // On some rubbish the library throws plain exceptions, and not its own.
-      throw Code.UNAUTHORIZED.because(
-          "the token is malformed, or was not signed by a key that this fleet still has");
+      throw malformed();
     }
-    return new Verified(claims(jwt), expiry(jwt), key);
+    return new Verified(token, claims(jwt), expiry(jwt), key);
+  }
+
+  private static Failure malformed() {
+    return Code.UNAUTHORIZED.because(
+        "the token is malformed, or was not signed by a key that this fleet still has");
   }
 
   private static Claims claims(DecodedJWT jwt) {

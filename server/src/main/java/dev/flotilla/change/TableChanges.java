@@ -17,6 +17,9 @@ public final class TableChanges {
   /** More count as {@link #UNKNOWN}, which bounds the work that each statement adds. */
   private static final int MAX_TABLES = 256;
 
+  /** What a table takes of the heap, beside the letters of its name. */
+  private static final int TABLE_BYTES = 96;
+
   private final List<TableChange> tables;
   private final boolean unknown;
 
@@ -50,6 +53,18 @@ public final class TableChanges {
       sum = sum.with(other.tables.get(i));
     }
     return sum;
+  }
+
+  public long heapBytes() {
+    return heapBytes(tables);
+  }
+
+  static long heapBytes(List<TableChange> tables) {
+    long bytes = 0;
+    for (int i = 0; i < tables.size(); i++) {
+      bytes += TABLE_BYTES + 2L * tables.get(i).getTable().length();
+    }
+    return bytes;
   }
 
   public CommitNotice toNotice(ContentId content) {

@@ -11,6 +11,7 @@ import dev.flotilla.edge.query.FutureAnswer;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.LargeMessageLimiter;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Bridge;
 import dev.flotilla.runtime.Buffer;
@@ -19,6 +20,7 @@ import dev.flotilla.shard.QueryPort;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -99,6 +101,18 @@ public final class ClientLoop {
   /** Whether the node's loop has. It is asked here, so that no query crosses only to be refused. */
   boolean nodeAdmits(Tenant tenant) {
     return queries.deliveries.port.scheduler().admits(tenant);
+  }
+
+  /**
+   * Builds or parses this many bytes, for a request that may itself be tiny: at once if they are
+   * few, in the tenant's turn if they are more, and off the loop if they are many.
+   */
+  public <T> CompletableFuture<T> work(Tenant tenant, int bytes, Supplier<T> work) {
+    if (bytes <= QueryScheduler.LIGHT_BYTES || bytes > Budget.SMALL_BYTES) {
+      return budget.decode(bytes, work);
+    }
+    return (side == null ? queries.deliveries.port.scheduler() : side.scheduler())
+        .inTurn(tenant, work);
   }
 
   /** For one request, before it is read. */

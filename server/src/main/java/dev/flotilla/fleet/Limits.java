@@ -1,5 +1,9 @@
 package dev.flotilla.fleet;
 
+import com.google.common.primitives.Longs;
+import dev.flotilla.limits.HeapBudget;
+import dev.flotilla.limits.HeapPool;
+
 /**
  * What a tenant may ask for. An operator can change each one.
  *
@@ -46,4 +50,12 @@ public record Limits(
           /* queryMemoryBytes= */ 512L * MIB,
           /* historyBytes= */ 256L * MIB,
           /* deletedDatabases= */ 1_000);
+
+  /** A node's pool of heap grows with these limits, so that the largest message always fits. */
+  public HeapPool newHeapPool() {
+    long usualBytes = Math.max(DEFAULT.requestBytes, DEFAULT.answerBytes);
+    long largestBytes = Longs.max(usualBytes, requestBytes, answerBytes);
+    return new HeapPool(
+        HeapBudget.POOL.bytes() * largestBytes / usualBytes, HeapBudget.RESERVE.bytes());
+  }
 }

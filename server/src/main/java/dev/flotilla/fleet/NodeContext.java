@@ -1,5 +1,6 @@
 package dev.flotilla.fleet;
 
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Loop;
@@ -23,6 +24,7 @@ public record NodeContext(
     Roster roster,
     FleetLevel level,
     Limits limits,
+    HeapPool heap,
     Loop loop,
     RandomGenerator random,
     Network network,
@@ -49,6 +51,7 @@ public record NodeContext(
         roster,
         level,
         limits,
+        heap,
         other,
         itsRandom,
         network,

@@ -1,5 +1,6 @@
 package dev.flotilla.hrana;
 
+import com.google.common.base.CharMatcher;
 import dev.flotilla.wire.hrana.Condition;
 import dev.flotilla.wire.hrana.Conditions;
 import dev.flotilla.wire.hrana.Step;
@@ -15,6 +16,8 @@ public final class HeapEstimate {
   /** A request, step, argument or condition is two or three small objects. */
   private static final long PART_BYTES = 100;
 
+  private static final CharMatcher LATIN_1 = CharMatcher.inRange('\0', (char) 0xff);
+
   private HeapEstimate() {}
 
   /** Throws {@code TOO_LARGE} if it holds too many statements. */
@@ -26,6 +29,11 @@ public final class HeapEstimate {
       parts += parts(step.getStmt()) + parts(step.getCondition());
     }
     return parts * PART_BYTES;
+  }
+
+  /** A text's letters. One that is beyond Latin-1 makes each take two bytes. */
+  public static long of(String text) {
+    return LATIN_1.matchesAllOf(text) ? text.length() : 2L * text.length();
   }
 
   private static long parts(Stmt statement) {

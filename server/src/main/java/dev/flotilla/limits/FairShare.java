@@ -15,7 +15,9 @@ public enum FairShare {
   /** Twice what is free, for bytes, since one request may need most of them. */
   TWO_THIRDS(2, 1),
   /** For what an account needs to let go of the rest, such as the COMMIT that others wait for. */
-  THREE_QUARTERS(3, 1);
+  THREE_QUARTERS(3, 1),
+  /** For a quiet database, whose account's others have taken three quarters. */
+  SEVEN_EIGHTHS(7, 1);
 
   private final int heldParts;
   private final int freeParts;

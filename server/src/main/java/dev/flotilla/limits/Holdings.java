@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * Who holds how much of something limited. Every {@link FairShare} is judged by {@link
  * #countedFor}, which is the one rule for accounts and their databases. Thread-safe.
  */
-public final class Holdings {
+public final class Holdings implements HeapPool.Child {
   // Most queries come and go here. One lock costs them less than concurrent maps would.
   private final Map<Long, Long> byAccount = new HashMap<>();
   private final Map<Tenant, Long> byTenant = new HashMap<>();
@@ -29,7 +29,7 @@ public final class Holdings {
    * everything by using many.
    */
   public synchronized long countedFor(Tenant tenant) {
-    return counted(heldBy(tenant), byAccount.getOrDefault(tenant.account(), 0L));
+    return counted(heldBy(tenant), heldBy(tenant.account()));
   }
 
   /**
@@ -44,6 +44,12 @@ public final class Holdings {
     return byTenant.getOrDefault(tenant, 0L);
   }
 
+  @Override
+  public synchronized long heldBy(long account) {
+    return byAccount.getOrDefault(account, 0L);
+  }
+
+  @Override
   public long total() {
     return total;
   }

@@ -9,6 +9,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Shares a loop among the tenants whose queries start on it. Use it on the loop only, but for the
@@ -43,6 +45,9 @@ public final class QueryScheduler {
   @SuppressWarnings("StaticAssignmentOfThrowable") // A failure has no stack trace.
   public static final Failure OVERLOADED =
       Code.OVERLOADED.because("the database or its account has its share of an overloaded node");
+
+  /** Work on no more bytes than this takes about as long as a query, and needs no turn. */
+  public static final int LIGHT_BYTES = 8 << 10;
 
   private static final long SLICE_NANOS = MILLISECONDS.toNanos(1);
 
@@ -99,6 +104,23 @@ public final class QueryScheduler {
    * not even be refused.
    */
   private static final long MAX_EXCESS_WAIT_NANOS = MILLISECONDS.toNanos(250);
+
+  private record Chore(Tenant tenant, CompletableFuture<Void> turn) implements Entry {
+    @Override
+    public boolean continuesStream() {
+      return false;
+    }
+
+    @Override
+    public void run() {
+      turn.complete(null);
+    }
+
+    @Override
+    public void refuse(Failure overloaded) {
+      turn.completeExceptionally(overloaded);
+    }
+  }
 
   private record Waiting(Entry entry, long sinceNanos) {}
 
@@ -200,6 +222,21 @@ public final class QueryScheduler {
     } else {
       enqueue(entry, nowNanos);
     }
+  }
+
+  /**
+   * Does work that is no query in its tenant's turn, such as reading a long body. The future
+   * completes in a task of its own, and fails with {@link #OVERLOADED} where a query would.
+   */
+  public <T> CompletableFuture<T> inTurn(Tenant tenant, Supplier<T> work) {
+    if (!admits(tenant)) {
+      return CompletableFuture.failedFuture(OVERLOADED);
+    }
+    CompletableFuture<Void> turn = new CompletableFuture<>();
+    CompletableFuture<T> result = turn.thenApply(_ -> work.get());
+    // In tasks, since the caller may be within an entry, and what follows may submit one.
+    loop.execute(() -> submit(new Chore(tenant, turn), loop.nanoTime()));
+    return result.whenCompleteAsync((_, _) -> {}, loop);
   }
 
   private void enqueue(Entry entry, long nowNanos) {

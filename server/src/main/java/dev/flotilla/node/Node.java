@@ -28,6 +28,7 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.fleet.Twins;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.limits.guard.MemoryGuard;
@@ -195,13 +196,16 @@ public final class Node {
     int maxMessageBytes = 2 * Math.max(limits.requestBytes(), limits.answerBytes()) + (32 << 20);
     FleetLevel level = new FleetLevel(Release.THIS, store.levelAtStart(), store::markLevel);
     this.sqlite = new SqliteChoice(fleet.sqliteLibrary(), level);
-    this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, metrics);
+    HeapPool heap = limits.newHeapPool();
+    Gauge.builder("flotilla.memory.pool.bytes", heap::total).register(metrics);
+    this.network = new NettyNetwork(loop, identity, level, maxMessageBytes, heap, metrics);
     this.context =
         new NodeContext(
             topology.node(name),
             new Roster(topology, store),
             level,
             limits,
+            heap,
             loop,
             new SecureRandom(),
             network,
@@ -394,7 +398,8 @@ public final class Node {
             tempDir,
             scratch,
             ObjectMemory.IDLE_CONNECTIONS.of(fleet.effectiveObjectMemoryBytes()),
-            sqlMemory);
+            sqlMemory,
+            context.heap());
     opened.register(sessions::closeIdle);
     return sessions
         .keepingTo(context.level()::get)

@@ -3,6 +3,7 @@ package dev.flotilla.node;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.protobuf.Empty;
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.protocol.NodeCalls;
 import dev.flotilla.protocol.NodePoll;
 import dev.flotilla.runtime.FleetLevel;
@@ -33,7 +34,13 @@ final class SkippedUpgrade {
     try (NettyLoop loop = new NettyLoop("level-check", Halt::because)) {
       FleetLevel level = FleetLevel.inMemory(Release.THIS);
       var network =
-          new NettyNetwork(loop, identity, level, MAX_STATUS_BYTES, new SimpleMeterRegistry());
+          new NettyNetwork(
+              loop,
+              identity,
+              level,
+              MAX_STATUS_BYTES,
+              Limits.DEFAULT.newHeapPool(),
+              new SimpleMeterRegistry());
       List<NodeEntry> peers =
           fleet.nodes().stream().filter(it -> !it.name().equals(identity.name())).toList();
       Optional<String> refusal =

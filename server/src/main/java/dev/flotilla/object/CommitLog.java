@@ -84,7 +84,7 @@ final class CommitLog {
   /** Frees what a commit holds, once it has been stored or never will be. */
   void release(Commit commit) {
     Version version = commit.version();
-    database.lock.addBacklog(-version.weightBytes);
+    database.lock.onSettled(commit);
     if (version.spill != null) {
       background.execute(version.spill::close);
     }

@@ -101,7 +101,7 @@ final class CommitStage {
     boolean hadWritten = request.hasWritten();
     for (int i = 0; i < made.size(); i++) {
       Commit commit = made.get(i);
-      database.lock.addBacklog(commit.version().weightBytes);
+      database.lock.onSubmitted(commit);
       request.onCommitted(commit);
       CommitEntry last = commit.parts().getLast();
       boolean hasAnswer = request.isHeld() && i == made.size() - 1;

@@ -11,7 +11,6 @@ import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.StoredView;
 import dev.flotilla.object.version.Commit;
 import dev.flotilla.object.version.WorkingCopy;
-import dev.flotilla.object.version.WriteLock;
 import dev.flotilla.pages.DamagedPageException;
 import dev.flotilla.pages.PageReader;
 import dev.flotilla.protocol.JobVisit;
@@ -72,8 +71,7 @@ public final class DatabaseObject {
     Events events = new Events();
     this.node = node;
     this.onGone = onGone;
-    this.database =
-        new OpenDatabase(record, shard, pages, new WriteLock(pages, node.resources.backlogBytes));
+    this.database = new OpenDatabase(record, shard, pages, node.resources.backlog);
     this.source = new StoredView.Source(database);
     this.engine = new Engine(node.resources, node.requests, database, events);
     this.log = new CommitLog(node.resources.context.background(), database, events);

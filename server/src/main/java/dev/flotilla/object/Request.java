@@ -3,6 +3,7 @@ package dev.flotilla.object;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.object.RequestState.Ended;
@@ -208,6 +209,21 @@ final class Request {
   /** Whether it is to be applied whole or not at all. */
   boolean keepsCommitsToItself() {
     return mode == Mode.RESTARTABLE_WHOLE || mode == Mode.WHOLE;
+  }
+
+  /**
+   * How much its tenant may hold in connections that wait, if this request's is to grow. Others may
+   * be waiting for a transaction, so that has room when new ones have none. Null if the request is
+   * half done, and so cannot be refused.
+   */
+  @Nullable FairShare shareOfConnections() {
+    if (hasWritten()) {
+      return null;
+    }
+    if (isRestartable()) {
+      return FairShare.HALF;
+    }
+    return connection.isWriting() ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS;
   }
 
   /** The request has no time left to begin afresh. */

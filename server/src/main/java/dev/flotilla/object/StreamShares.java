@@ -60,6 +60,9 @@ final class StreamShares {
   void add(Stream stream) {
     Share share = shares.computeIfAbsent(stream.tenant, _ -> new Share(serials++));
     share.streams.addLast(stream);
+    if (stream.connection != null) {
+      stream.connection.onIdle();
+    }
     resize(stream.tenant, share, stream.memoryBytes);
     size++;
     if (isOverBudget() && !evictionDue) {
@@ -71,6 +74,9 @@ final class StreamShares {
   void remove(Stream stream) {
     Share share = requireNonNull(shares.get(stream.tenant));
     share.streams.remove(stream);
+    if (stream.connection != null) {
+      stream.connection.keep();
+    }
     resize(stream.tenant, share, -stream.memoryBytes);
     size--;
   }

@@ -3,6 +3,7 @@ package dev.flotilla.runtime;
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -15,16 +16,25 @@ public final class BytesCache<V> {
   private static final int WAYS = 8;
   private static final int MAX_KEY_BYTES = 1 << 10;
 
-  private record Entry<V>(byte[] key, V value) {}
+  private record Entry<V>(byte[] key, V value, int bytes) {}
 
   /** The hashes spare a look-up the entries that cannot match. */
   private final int[] hashes;
 
   private final AtomicReferenceArray<@Nullable Entry<V>> entries;
+  private final int setBytes;
+  private final ToIntFunction<V> valueBytes;
   private int evictions;
 
-  /** {@code capacity} is a power of two. */
-  public BytesCache(int capacity) {
+  /**
+   * Makes a cache of at most {@code capacity} entries, and of {@code capacity * entryBytes} bytes.
+   *
+   * @param capacity a power of two
+   * @param entryBytes for a key and its value. A heavier entry takes the room of several.
+   */
+  public BytesCache(int capacity, int entryBytes, ToIntFunction<V> valueBytes) {
+    this.setBytes = WAYS * entryBytes;
+    this.valueBytes = valueBytes;
     this.hashes = new int[capacity];
     this.entries = new AtomicReferenceArray<>(capacity);
   }
@@ -43,7 +53,8 @@ public final class BytesCache<V> {
   }
 
   public void put(Buffer key, V value) {
-    if (key.size() > MAX_KEY_BYTES) {
+    int bytes = key.size() + valueBytes.applyAsInt(value);
+    if (key.size() > MAX_KEY_BYTES || bytes > setBytes) {
       return;
     }
     int hash = hash(key);
@@ -53,8 +64,23 @@ public final class BytesCache<V> {
       at++;
     }
     at = at < first + WAYS ? at : first + Math.floorMod(evictions++, WAYS);
-    entries.set(at, new Entry<>(Arrays.copyOf(key.array(), key.size()), value));
+    entries.set(at, new Entry<>(Arrays.copyOf(key.array(), key.size()), value, bytes));
     hashes[at] = hash;
+    keepWithinBytes(first, at);
+  }
+
+  /** The entry at {@code newest} stays. */
+  private void keepWithinBytes(int first, int newest) {
+    int bytes = 0;
+    for (int i = 0; i < WAYS; i++) {
+      int at = first + (newest + i) % WAYS;
+      Entry<V> entry = entries.get(at);
+      if (entry != null && bytes + entry.bytes > setBytes) {
+        entries.set(at, null);
+      } else if (entry != null) {
+        bytes += entry.bytes;
+      }
+    }
   }
 
   /** Removes the unwanted values whose keys have this {@link #hash}. */

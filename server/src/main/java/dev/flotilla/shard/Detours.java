@@ -82,7 +82,9 @@ public final class Detours {
     Futures.on(
         context.loop(),
         send(context, detour.getLeader(), method, detour, detour.getRequest()),
-        answer -> replies.answer(tag, detour.getAccount(), Buffer.of(BytesValue.of(answer))),
+        answer ->
+            replies.answer(
+                tag, detour.getAccount(), /* database= */ "", Buffer.of(BytesValue.of(answer))),
         failure -> replies.fail(tag, failure));
   }
 

@@ -124,7 +124,7 @@ final class QueryEntrance {
     public void succeed(Buffer answer) {
       Bridge back = takeWayBack();
       if (back == null) {
-        end().answer(tag, account(), answer);
+        end().answer(tag, account(), route.getId(), answer);
       } else {
         kept = small.keep(answer);
         owner.passTo(own.loop);

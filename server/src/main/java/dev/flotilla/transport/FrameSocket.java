@@ -118,7 +118,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
     this.owner = owner;
     this.parts = new Parts(endpoint);
     this.congestion = new CongestionControl(channel);
-    this.writer = new FrameWriter(endpoint.loop(), channel, buffers, this::send);
+    this.writer = new FrameWriter(endpoint.loop(), endpoint.memory(), channel, buffers, this::send);
     this.socket = DirectSocket.of(channel);
     if (socket != null && channel.pipeline().get(DelayLine.class) == null) {
       socket.readFor(this, READS_PER_TURN);
@@ -186,26 +186,37 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
   }
 
   void write(byte kind, long tag, int method, MessageLite message) {
-    write(kind, tag, method, Network.NOBODY, Messages.write(message, endpoint.outgoing()));
+    write(
+        kind,
+        tag,
+        method,
+        Network.NOBODY,
+        /* database= */ "",
+        Messages.write(message, endpoint.outgoing()));
     endpoint.outgoing().clear();
   }
 
   void write(long tag, Call call) {
     call.writeRequest(endpoint.outgoing());
-    write(CALL, tag, call.method().number(), call.account(), endpoint.outgoing());
+    write(
+        CALL, tag, call.method().number(), call.account(), /* database= */ "", endpoint.outgoing());
     endpoint.outgoing().clear();
   }
 
   /** This method may {@link Buffer#take} the body. */
-  void write(byte kind, long tag, int method, long account, Buffer body) {
+  void write(byte kind, long tag, int method, long account, String database, Buffer body) {
     if (!closed) {
-      writer.write(kind, tag, method, account, body);
+      writer.write(kind, tag, method, account, database, body);
     }
   }
 
   /** Whether a message may join those that wait for room in the socket. */
   boolean hasRoom(long account, int bytes, long capacityBytes) {
     return writer.hasRoom(account, bytes, capacityBytes);
+  }
+
+  boolean keepsUp() {
+    return writer.keepsUp();
   }
 
   boolean isAboutToSend() {
@@ -365,6 +376,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter
       endpoint.handshake().levels.onClosed(this);
     }
     parts.clear();
+    writer.dropQueued();
     end(TlsRecords.CLOSED);
     partOfFrame.clear();
     if (tls != null) {

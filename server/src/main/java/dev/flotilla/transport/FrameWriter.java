@@ -1,5 +1,6 @@
 package dev.flotilla.transport;
 
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.netty.NettyLoop;
 import dev.flotilla.transport.SendQueue.Message;
@@ -22,10 +23,12 @@ final class FrameWriter {
   static final int PART_BYTES = 128 << 10;
 
   /** A message of up to this size never waits for its account's turn. */
-  private static final int SMALL_BYTES = 8 << 10;
+  static final int SMALL_BYTES = 8 << 10;
 
   /** An account with no more than this waiting is not what has filled the connection. */
   private static final int MODEST_BYTES = 1 << 20;
+
+  private static final int KEEPING_UP_BYTES = 8 << 20;
 
   private final NettyLoop loop;
   private final Channel channel;
@@ -33,7 +36,7 @@ final class FrameWriter {
   private final Consumer<ByteBuf> socket;
   private final Runnable flush = this::flush;
 
-  private final SendQueue queue = new SendQueue();
+  private final SendQueue queue;
   private boolean sendingQueued;
   private boolean callsMayPass;
 
@@ -47,7 +50,13 @@ final class FrameWriter {
   private long flushedNanos;
 
   /** {@code socket} sends a buffer's bytes, and does not keep it. */
-  FrameWriter(NettyLoop loop, Channel channel, SocketBuffers buffers, Consumer<ByteBuf> socket) {
+  FrameWriter(
+      NettyLoop loop,
+      LinkMemory memory,
+      Channel channel,
+      SocketBuffers buffers,
+      Consumer<ByteBuf> socket) {
+    this.queue = new SendQueue(memory);
     this.buffers = buffers;
     this.socket = socket;
     this.loop = loop;
@@ -65,10 +74,10 @@ final class FrameWriter {
   }
 
   /** This method may {@link Buffer#take} the body. */
-  void write(byte kind, long tag, int method, long account, Buffer body) {
+  void write(byte kind, long tag, int method, long account, String database, Buffer body) {
     boolean mayBePassed = kind == FrameSocket.ANSWER || (kind == FrameSocket.CALL && callsMayPass);
     if (mayBePassed && waitsItsTurn(account, body.size())) {
-      queue.add(new Message(kind, tag, method, account, body.take()));
+      queue.add(new Message(kind, tag, method, new Tenant(account, database), body.take()));
       if (!sendingQueued) {
         sendingQueued = true;
         loop.execute(this::sendQueued);
@@ -105,7 +114,18 @@ final class FrameWriter {
         account == Network.NOBODY
             ? queue.ownedBytes() >= excessBytes
             : bytes <= SMALL_BYTES || queue.bytesOf(account) <= MODEST_BYTES;
-    return isModest && excessBytes <= LocalEnd.MAX_BACKLOG_BYTES;
+    // A few large messages of modest accounts must not use up what is kept for the small ones.
+    long roomBytes = LocalEnd.MAX_BACKLOG_BYTES / (bytes > MODEST_BYTES ? 2 : 1);
+    return isModest && excessBytes + bytes <= roomBytes;
+  }
+
+  boolean keepsUp() {
+    return backlogBytes() <= KEEPING_UP_BYTES;
+  }
+
+  /** The connection has ended. */
+  void dropQueued() {
+    queue.clear();
   }
 
   /** The bytes that wait for room in the socket. */
@@ -163,7 +183,7 @@ final class FrameWriter {
               ? begin(next.kind, next.tag, next.method, length)
               : begin(FrameSocket.PART, next.tag, 0, Parts.PREFIX_BYTES + length)
                   .writeInt(next.body.size())
-                  .writeLong(next.account);
+                  .writeLong(next.tenant.account());
       frame.writeBytes(next.body.array(), next.sentBytes(), length);
       queue.onSent(length);
     }

@@ -1,6 +1,5 @@
 package dev.flotilla.transport;
 
-import dev.flotilla.limits.FairPool;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.netty.NettyLoop;
 import java.time.Duration;
@@ -11,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What all the connections of one loop share.
  *
  * @param addedRoundTrips by the name of each peer whose distance is imitated
- * @param arriving the memory for accounts' messages that have come in part
+ * @param memory shared with the other loops
  * @param incoming holds the body of the frame that is being read
  * @param outgoing holds the body of the frame that is being written
  */
@@ -22,7 +21,7 @@ record LocalEnd(
     Handlers handlers,
     Map<String, Duration> addedRoundTrips,
     int maxMessageBytes,
-    FairPool arriving,
+    LinkMemory memory,
     Buffer incoming,
     Buffer outgoing) {
   /** A connection with more than this waiting for its socket turns messages away. */
@@ -37,7 +36,7 @@ record LocalEnd(
         itsHandlers,
         Map.of(),
         maxMessageBytes,
-        arriving,
+        memory,
         new Buffer(),
         new Buffer());
   }

@@ -3,7 +3,7 @@ package dev.flotilla.transport;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.protobuf.MessageLite;
-import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Descriptors;
 import dev.flotilla.runtime.Failure;
@@ -35,9 +35,6 @@ public final class NettyNetwork implements Network {
   /** How often time-outs and silence are looked for. */
   static final Duration TICK = Duration.ofMillis(50);
 
-  /** The room for messages that have come in part, in messages of the largest size. */
-  private static final int ARRIVING_MESSAGES = 4;
-
   private final String self;
   private final NettyLoop loop;
   private final LocalEnd endpoint;
@@ -60,6 +57,7 @@ public final class NettyNetwork implements Network {
       Identity identity,
       FleetLevel level,
       int maxMessageBytes,
+      HeapPool heap,
       MeterRegistry metrics) {
 
     this.self = identity.name();
@@ -75,7 +73,7 @@ public final class NettyNetwork implements Network {
             handlers,
             new HashMap<>(),
             maxMessageBytes,
-            new FairPool((long) ARRIVING_MESSAGES * maxMessageBytes),
+            LinkMemory.in(heap, maxMessageBytes),
             new Buffer(),
             new Buffer());
     this.queryLinks = new QueryLinks(self, endpoint, peers, metrics);

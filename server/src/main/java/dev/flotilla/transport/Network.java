@@ -37,8 +37,8 @@ public interface Network extends Caller {
   interface Replies {
     void answer(long tag, MessageLite answer);
 
-    /** This method may {@link Buffer#take} the answer, which waits in the account's share. */
-    void answer(long tag, long account, Buffer answer);
+    /** This method may {@link Buffer#take} the answer, which waits in its tenant's share. */
+    void answer(long tag, long account, String database, Buffer answer);
 
     void fail(long tag, Failure failure);
   }

@@ -23,7 +23,7 @@ final class Parts {
   private final NumberedTable<Begun> byTag = new NumberedTable<>();
 
   Parts(LocalEnd endpoint) {
-    this.pool = endpoint.arriving();
+    this.pool = endpoint.memory().arriving();
     this.maxMessageBytes = endpoint.maxMessageBytes();
   }
 

@@ -115,9 +115,9 @@ final class QueryLink implements FrameSocket.Owner, Network.Replies {
   }
 
   @Override
-  public void answer(long tag, long account, Buffer answer) {
+  public void answer(long tag, long account, String database, Buffer answer) {
     tellLevel();
-    answers.answer(tag, account, answer);
+    answers.answer(tag, account, database, answer);
   }
 
   @Override

@@ -2,6 +2,8 @@ package dev.flotilla.transport;
 
 import static java.util.Comparator.comparingLong;
 
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import java.util.HashMap;
 import java.util.Map;
@@ -13,22 +15,24 @@ import org.jspecify.annotations.Nullable;
  * The messages that wait for a connection, in the order in which they would end if it were shared
  * equally among accounts. So a short one passes a long one, none is passed for ever, and few are
  * ever half sent, for the peer to hold. A message of {@link Network#NOBODY} has a share of its own.
+ * An account's databases divide its share. A message is charged to the node until all of it has
+ * gone.
  */
 final class SendQueue {
   static final class Message {
     final byte kind;
     final long tag;
     final int method;
-    final long account;
+    final Tenant tenant;
     final Buffer body;
     private int sentBytes;
     private long end;
 
-    Message(byte kind, long tag, int method, long account, Buffer body) {
+    Message(byte kind, long tag, int method, Tenant tenant, Buffer body) {
       this.kind = kind;
       this.tag = tag;
       this.method = method;
-      this.account = account;
+      this.tenant = tenant;
       this.body = body;
     }
 
@@ -42,9 +46,16 @@ final class SendQueue {
   }
 
   private static final class Share {
+    final Map<String, Line> databases = new HashMap<>();
     long bytes;
+  }
+
+  private static final class Line {
+    int messages;
     long end;
   }
+
+  private final LinkMemory memory;
 
   private final Queue<Message> messages = new PriorityQueue<>(comparingLong(it -> it.end));
   private final Map<Long, Share> shares = new HashMap<>();
@@ -54,16 +65,23 @@ final class SendQueue {
   /** The bytes that each share would have sent by now. Every {@code end} is on this scale. */
   private long progress;
 
+  SendQueue(LinkMemory memory) {
+    this.memory = memory;
+  }
+
   void add(Message message) {
+    charge(message, 1);
     bytes += message.leftBytes();
-    if (message.account == Network.NOBODY) {
+    if (message.tenant.account() == Network.NOBODY) {
       unowned++;
       message.end = progress + message.leftBytes();
     } else {
-      Share share = shares.computeIfAbsent(message.account, _ -> new Share());
+      Share share = shares.computeIfAbsent(message.tenant.account(), _ -> new Share());
       share.bytes += message.leftBytes();
-      share.end = Math.max(share.end, progress) + message.leftBytes();
-      message.end = share.end;
+      Line line = share.databases.computeIfAbsent(message.tenant.database(), _ -> new Line());
+      line.messages++;
+      line.end = Math.max(line.end, progress) + (long) message.leftBytes() * share.databases.size();
+      message.end = line.end;
     }
     messages.add(message);
   }
@@ -78,15 +96,20 @@ final class SendQueue {
     progress += Math.ceilDiv(sentBytes, shares.size() + unowned);
     bytes -= sentBytes;
     first.sentBytes += sentBytes;
+    boolean hasGone = first.leftBytes() == 0;
     shares.computeIfPresent(
-        first.account,
+        first.tenant.account(),
         (_, share) -> {
           share.bytes -= sentBytes;
+          if (hasGone) {
+            share.databases.computeIfPresent(
+                first.tenant.database(), (_, line) -> --line.messages == 0 ? null : line);
+          }
           return share.bytes == 0 ? null : share;
         });
-    if (first.leftBytes() == 0) {
-      messages.remove();
-      unowned -= first.account == Network.NOBODY ? 1 : 0;
+    if (hasGone) {
+      charge(messages.remove(), -1);
+      unowned -= first.tenant.account() == Network.NOBODY ? 1 : 0;
     }
   }
 
@@ -104,7 +127,13 @@ final class SendQueue {
     return share == null ? 0 : share.bytes;
   }
 
+  private void charge(Message message, int sign) {
+    FairPool pool = message.kind == FrameSocket.ANSWER ? memory.answers() : memory.calls();
+    pool.overdraw(message.tenant, (long) sign * message.body.array().length);
+  }
+
   void clear() {
+    messages.forEach(message -> charge(message, -1));
     messages.clear();
     shares.clear();
     unowned = 0;

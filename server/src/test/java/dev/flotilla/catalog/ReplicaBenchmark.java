@@ -76,6 +76,7 @@ public final class ReplicaBenchmark {
                 new Roster(topology, store),
                 FleetLevel.inMemory(Release.THIS),
                 Limits.DEFAULT,
+                Limits.DEFAULT.newHeapPool(),
                 loop,
                 null,
                 null,

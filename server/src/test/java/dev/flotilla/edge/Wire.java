@@ -158,6 +158,13 @@ public final class Wire {
     return bytes;
   }
 
+  /** Lets go of all that has arrived, so that it counts for no heap. */
+  public void dropReceived() {
+    inbox.setLength(0);
+    inbox.trimToSize();
+    unflushed.trimToSize();
+  }
+
   /** Gives what arrived before the server closed the connection. */
   public String awaitClose() {
     await(() -> !channel.isOpen());

@@ -122,6 +122,9 @@ public final class HostRig {
   /** All hosts share it. */
   public final Scratch scratch;
 
+  /** And this. */
+  public final FairPool statementMemory = new FairPool(2 * Limits.DEFAULT.queryMemoryBytes());
+
   public HostRig(Path temporary, long objectMemoryBytes) {
     this(temporary, objectMemoryBytes, Limits.DEFAULT);
   }
@@ -500,7 +503,8 @@ public final class HostRig {
                 temporary,
                 scratch,
                 /* idleBytes= */ 192 << 20,
-                new FairPool(2 * Limits.DEFAULT.queryMemoryBytes()))
+                statementMemory,
+                context.heap())
             .measuredBy(context.metrics());
     ShardClient shards = new ShardClient(context, new Everywhere());
     Host host =

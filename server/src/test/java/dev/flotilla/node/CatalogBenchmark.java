@@ -188,13 +188,15 @@ public final class CatalogBenchmark {
             .betweenNodes(new Certificates(own), node.name());
     FleetLevel level = new FleetLevel(Release.THIS, Release.THIS.newestLevel(), _ -> {});
     Identity identity = new Identity(node.name(), fleet.secrets().node(), tls);
-    NettyNetwork network = new NettyNetwork(loop, identity, level, 32 << 20, metrics);
+    NettyNetwork network =
+        new NettyNetwork(loop, identity, level, 32 << 20, Limits.DEFAULT.newHeapPool(), metrics);
     NodeContext context =
         new NodeContext(
             fleet.topology().node(node.name()),
             new Roster(fleet.topology(), emptyStore),
             level,
             Limits.DEFAULT,
+            Limits.DEFAULT.newHeapPool(),
             loop,
             new Random(),
             network,

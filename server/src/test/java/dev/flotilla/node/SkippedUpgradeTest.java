@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import dev.flotilla.fleet.Limits;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.netty.NettyLoop;
@@ -78,7 +79,13 @@ class SkippedUpgradeTest {
   private FleetFile startPeer() throws IOException {
     Identity identity = new Identity("b", SECRET, null);
     var network =
-        new NettyNetwork(peersLoop, identity, peersLevel, 1 << 20, new SimpleMeterRegistry());
+        new NettyNetwork(
+            peersLoop,
+            identity,
+            peersLevel,
+            1 << 20,
+            Limits.DEFAULT.newHeapPool(),
+            new SimpleMeterRegistry());
     var bound =
         supplyAsync(
             () -> {

@@ -112,7 +112,13 @@ final class ReplicationBenchmark {
     RocksStore store = RocksStore.open(settings, loop, metrics, Throwable::printStackTrace);
     FleetLevel level = FleetLevel.inMemory(Release.THIS);
     var network =
-        new NettyNetwork(loop, new Identity(name, "secret", null), level, 8 << 20, metrics);
+        new NettyNetwork(
+            loop,
+            new Identity(name, "secret", null),
+            level,
+            8 << 20,
+            Limits.DEFAULT.newHeapPool(),
+            metrics);
     loop.execute(() -> NODES.forEach(peer -> network.admit(peer, address(peer, port))));
     Topology topology = Topologies.of(NODES.toArray(String[]::new));
     return new NodeContext(
@@ -120,6 +126,7 @@ final class ReplicationBenchmark {
         new Roster(topology, store),
         level,
         Limits.DEFAULT,
+        Limits.DEFAULT.newHeapPool(),
         loop,
         new Random(),
         network,

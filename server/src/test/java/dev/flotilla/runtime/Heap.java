@@ -3,7 +3,7 @@ package dev.flotilla.runtime;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryMXBean;
 
-/** For tests of memory that no pool is charged for, and so none can show. */
+/** Measures what is really kept, which no pool can show. */
 public final class Heap {
   private Heap() {}
 
@@ -14,7 +14,7 @@ public final class Heap {
     return (liveBytes() - before) >> 20;
   }
 
-  private static long liveBytes() {
+  public static long liveBytes() {
     MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
     memory.gc();
     return memory.getHeapMemoryUsage().getUsed();

@@ -185,11 +185,11 @@ final class Endpoint implements Network {
       SimNetwork network, Method<?, A> method, CompletableFuture<A> result) implements Replies {
     @Override
     public void answer(long tag, MessageLite answer) {
-      answer(tag, NOBODY, Buffer.of(answer));
+      answer(tag, NOBODY, "", Buffer.of(answer));
     }
 
     @Override
-    public void answer(long tag, long account, Buffer answer) {
+    public void answer(long tag, long account, String database, Buffer answer) {
       network.charge(method, account);
       A parsed = Records.parse(method.answer(), answer.toByteString());
       checkState(result.complete(parsed), "a call has ended twice");

@@ -245,6 +245,7 @@ public final class Machine {
             new Roster(fleetFile, store),
             new FleetLevel(release, markedLevel, level -> markedLevel = level),
             world.limits(),
+            world.limits().newHeapPool(),
             loop,
             world.splitRandom(),
             endpoint,

@@ -57,7 +57,8 @@ public abstract class SessionFixture {
               tempDir,
               scratch,
               192 << 20,
-              new FairPool(2 * limits.queryMemoryBytes()));
+              new FairPool(2 * limits.queryMemoryBytes()),
+              limits.newHeapPool());
     }
     clients.add(new Client());
     return clients.getLast();

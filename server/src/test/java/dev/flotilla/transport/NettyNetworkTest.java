@@ -208,6 +208,7 @@ class NettyNetworkTest {
               replies.answer(
                   tag,
                   size == bytes ? 1 : 2,
+                  "",
                   Buffer.wrap(size == bytes ? busy : zeros(size).toByteArray())));
           if (answers.size() == count + 2) {
             answers.forEach(Runnable::run);

@@ -64,7 +64,7 @@ class PartsTest implements FrameSocket.Owner {
             new Handlers("edge", new SimpleMeterRegistry()),
             Map.of(),
             ANSWER_BYTES,
-            pool,
+            new LinkMemory(pool, new FairPool(0), new FairPool(0)),
             new Buffer(),
             new Buffer());
     EmbeddedChannel channel = new EmbeddedChannel();

@@ -93,7 +93,7 @@ class QueryLinkTest {
             (_, request, replies, tag) -> {
               assertThat(loop.group().inEventLoop()).isTrue();
               levelsAtEchoes.add(end.level.get());
-              replies.answer(tag, Network.NOBODY, request);
+              replies.answer(tag, Network.NOBODY, "", request);
             });
         network.serveFlat(HOLD, (_, _, _, tag) -> held.add(tag));
         return true;

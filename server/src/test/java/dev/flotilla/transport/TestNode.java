@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.BytesValue;
+import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.runtime.FleetLevel;
 import dev.flotilla.runtime.Release;
 import dev.flotilla.runtime.netty.NettyLoop;
@@ -32,6 +34,7 @@ final class TestNode implements AutoCloseable {
   final BlockingQueue<String> notes = new LinkedBlockingQueue<>();
   final NettyLoop loop = new NettyLoop(halts::add);
   final SimpleMeterRegistry metrics = new SimpleMeterRegistry();
+  final HeapPool heap = Limits.DEFAULT.newHeapPool();
   final NettyNetwork network;
   final InetSocketAddress address;
   private final CountDownLatch resumed = new CountDownLatch(1);
@@ -41,7 +44,7 @@ final class TestNode implements AutoCloseable {
   }
 
   TestNode(Identity identity, FleetLevel level, int port, Map<String, InetSocketAddress> peers) {
-    network = new NettyNetwork(loop, identity, level, MAX_MESSAGE_BYTES, metrics);
+    network = new NettyNetwork(loop, identity, level, MAX_MESSAGE_BYTES, heap, metrics);
     loop.execute(() -> peers.forEach(network::admit));
     network.serve(ECHO, (_, request) -> completedFuture(request));
     network.serve(

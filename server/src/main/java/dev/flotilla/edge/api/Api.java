@@ -43,7 +43,11 @@ public final class Api {
     NodeContext context = edge.context();
     context.memoryGuard().addCache(known::clear);
     this.urls = new Urls(edge.settings());
-    this.routes = new Routes(new Callers(edge.management()), new Auditor(edge));
+    this.routes =
+        new Routes(
+            new Callers(edge.management()),
+            new Auditor(edge),
+            edge.queries().deliveries.port.scheduler());
     new ConsoleFiles(context).addTo(routes);
     new WatchApi(context, edge.management(), edge.shards(), edge.queries().deliveries.port)
         .addTo(routes);

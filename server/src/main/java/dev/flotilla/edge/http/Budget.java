@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
@@ -46,12 +47,14 @@ public final class Budget {
   private static final Duration CONTENTION = Duration.ofSeconds(30);
 
   /** What the budgets of all of an edge's loops draw on. Thread-safe. */
-  public static final class Pool {
+  public static final class Pool implements HeapPool.Child {
+    private final HeapPool parent;
     private final long capacityBytes;
     private final AtomicLong heldBytes = new AtomicLong();
 
     private final Holdings requests = new Holdings();
     private final Holdings answers = new Holdings();
+    private final Holdings standing = new Holdings();
     private volatile long contendedUntilNanos;
 
     /** Completes once the last huge message in line has been coded. */
@@ -66,6 +69,19 @@ public final class Budget {
               MIN_CAPACITY_BYTES,
               (long) ANSWERS * Math.max(limits.requestBytes(), limits.answerBytes()));
       context.metrics().gauge("flotilla.edge.held.bytes", heldBytes);
+      this.parent = context.heap();
+      parent.adopt(this);
+      parent.adopt(standing);
+    }
+
+    @Override
+    public long total() {
+      return heldBytes.get();
+    }
+
+    @Override
+    public long heldBy(long account) {
+      return requests.heldBy(account) + answers.heldBy(account);
     }
   }
 
@@ -99,7 +115,7 @@ public final class Budget {
                     || FairShare.THREE_QUARTERS.allows(own, free))
             : total <= pool.capacityBytes
                 && (own <= sizeBytes ? free >= 0 : FairShare.TWO_THIRDS.allows(own, free));
-    if (!fits) {
+    if (!fits || !pool.parent.admits(tenant, more, pool.requests)) {
       noteRefusal();
       throw Code.OVERLOADED.because("this edge holds too many bytes of other requests");
     }
@@ -130,6 +146,14 @@ public final class Budget {
 
   public void releaseAnswer(Tenant tenant, long bytes) {
     holdAnswer(tenant, -bytes);
+  }
+
+  /**
+   * For what a connection costs beyond the least. The limit on connections bounds that, so it takes
+   * room only from the node's whole heap. Negative to release it.
+   */
+  public void holdStanding(Tenant tenant, long bytes) {
+    pool.standing.add(tenant, bytes);
   }
 
   /** Whether the tenant holds enough to be a cause of contention. */
@@ -194,7 +218,8 @@ public final class Budget {
     long earlier = pool.answers.countedFor(tenant) - heldBytes;
     long free = pool.capacityBytes - heldBytes() + heldBytes - sizeBytes;
     return free >= 0
-        && (earlier <= SMALL_BYTES || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free));
+        && (earlier <= SMALL_BYTES || FairShare.TWO_THIRDS.allows(earlier + sizeBytes, free))
+        && pool.parent.admits(tenant, sizeBytes - heldBytes, pool.answers);
   }
 
   /** Encodes an answer, or throws if it has no room. */
@@ -234,7 +259,8 @@ public final class Budget {
       ToIntFunction<T> sizeBytes,
       Function<T, ?> toJson) {
     long free = pool.capacityBytes - heldBytes() - reservedBytes;
-    if (!FairShare.THIRD.allows(pool.answers.countedFor(tenant) + reservedBytes, free)) {
+    if (!FairShare.THIRD.allows(pool.answers.countedFor(tenant) + reservedBytes, free)
+        || !pool.parent.admits(tenant, reservedBytes, pool.answers)) {
       return failedFuture(noRoomForReport());
     }
     CompletableFuture<T> gathered = gather.get();

@@ -32,8 +32,7 @@ final class ListenerRounds {
   private static final int PLACE_BYTES = 8 << 10;
 
   private final Loop loop;
-  private final FairPool places =
-      new FairPool(ConnectionLimit.endlessCapacity(), FairShare.THREE_QUARTERS);
+  private final FairPool places;
   private final AtomicLong count = new AtomicLong();
 
   /** Each listener, with the round in which it came. */
@@ -46,6 +45,11 @@ final class ListenerRounds {
 
   ListenerRounds(NodeContext context) {
     this.loop = context.loop();
+    this.places =
+        context
+            .heap()
+            .newChild(
+                (long) ConnectionLimit.endlessCapacity() * PLACE_BYTES, FairShare.THREE_QUARTERS);
 
     context.metrics().gauge("flotilla.edge.listeners", count);
   }
@@ -55,7 +59,7 @@ final class ListenerRounds {
     if (!places.hasRoomFor(tenant)) {
       throw Code.OVERLOADED.because("this edge has too many listeners");
     }
-    long wanted = 1 + heapBytes / PLACE_BYTES;
+    long wanted = (1 + heapBytes / PLACE_BYTES) * PLACE_BYTES;
     places.overdraw(tenant, wanted);
     return () -> places.giveBack(tenant, wanted);
   }

@@ -14,11 +14,12 @@ public final class OperationCache {
 
   private static final int TIMES_TEXT = 16;
 
-  /** Each takes about 2 KiB, with its key and its token's claims. */
   private static final int CALLEES = 1 << 13;
+  private static final int CALLEE_BYTES = 2 << 10;
 
   /** By the URL and the token that have been checked for them. */
-  public final BytesCache<Callee> callees = new BytesCache<>(CALLEES);
+  public final BytesCache<Callee> callees =
+      new BytesCache<>(CALLEES, CALLEE_BYTES, it -> it.access().heapBytes());
 
   private record Key(String databaseId, String name) {}
 

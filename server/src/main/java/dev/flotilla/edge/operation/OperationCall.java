@@ -14,6 +14,7 @@ import dev.flotilla.edge.query.Fingerprints;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.hrana.OperationJson;
 import dev.flotilla.hrana.OperationJson.Outcome;
+import dev.flotilla.limits.QueryScheduler;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -34,11 +35,13 @@ import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.hrana.Value;
 import dev.flotilla.wire.shard.Answer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,12 +56,15 @@ public final class OperationCall {
   private static final String READ_SQL =
       "SELECT who, steps FROM " + StoredOperations.TABLE + " WHERE name = ? LIMIT 2";
 
+  /** What encloses a batch's steps and closes its stream, at most. */
+  private static final int FRAME_BYTES = 32;
+
   private static final ByteString CLOSE = Queries.closeRequest().toByteString();
 
   /** The answer to a batch that has been committed, and the step whose rows the caller gets. */
   public record Done(Queries.Result result, int step) {}
 
-  private record Batch(Buffer request, int steps) {}
+  private record Batch(PreparedOperation operation, PreparedOperation.Binding binding) {}
 
   private final ClientLoop clientLoop;
   private final OperationCache cache;
@@ -106,15 +112,20 @@ public final class OperationCall {
   }
 
   private Batch batchOf(PreparedOperation operation) {
-    Buffer out = new Buffer();
+    return new Batch(
+        operation, operation.bind(user, arguments, clientLoop.context().limits().requestBytes()));
+  }
+
+  private static Buffer encode(Batch batch) {
+    Buffer out = new Buffer().reserve(batch.binding.batchBytes() + FRAME_BYTES);
     int request = WireWriter.begin(out, PipelineRequest.REQUESTS_FIELD_NUMBER);
     int run = WireWriter.begin(out, StreamRequest.BATCH_FIELD_NUMBER);
     int steps = WireWriter.begin(out, RunBatch.BATCH_FIELD_NUMBER);
-    operation.write(user, arguments, clientLoop.context().limits().requestBytes(), out);
+    batch.operation.write(batch.binding, out);
     WireWriter.end(out, steps);
     WireWriter.end(out, run);
     WireWriter.end(out, request);
-    return new Batch(out, operation.size());
+    return out;
   }
 
   /** A repeat is the same call even if the operation has been edited since. */
@@ -130,14 +141,14 @@ public final class OperationCall {
   }
 
   private CompletableFuture<Done> run(Batch batch) {
-    return send(caller, batch.request)
+    return send(caller, batch.binding.batchBytes(), () -> encode(batch))
         .thenCompose(result -> {
           Outcome outcome = OperationJson.outcomeOf(result.answer());
           SqlError error = outcome.error().orElse(null);
           if (error == null) {
             // A repeat gets the first answer, which may be to another number of steps.
             checkState(
-                outcome.succeeded() == batch.steps || !caller.idempotencyKey().isEmpty(),
+                outcome.succeeded() == batch.operation.size() || !caller.idempotencyKey().isEmpty(),
                 "an operation has ended its own transaction");
             return completedFuture(done(result, outcome));
           }
@@ -172,7 +183,7 @@ public final class OperationCall {
     Stmt.Builder read = Stmt.newBuilder().setSql(READ_SQL).addArgs(PreparedOperation.text(name));
     return look(List.of(
             StreamRequest.newBuilder().setExecute(Execute.newBuilder().setStmt(read)).build()))
-        .thenApply(result -> storedIn(resultsOf(result).getFirst()))
+        .thenCompose(result -> read(result, () -> storedIn(resultsOf(result).getFirst())))
         .thenCompose(this::prepare)
         .thenApply(operation -> operation.map(this::batchOf))
         .handle((batch, thrown) ->
@@ -206,7 +217,13 @@ public final class OperationCall {
     if (cached != null && cached.stored.equals(stored)) {
       return completedFuture(Optional.of(cached));
     }
-    List<StepText> steps = stored.parseSteps();
+    return clientLoop
+        .work(access.tenant(), stored.steps().getText().size(), stored::parseSteps)
+        .thenCompose(steps -> describe(stored, steps));
+  }
+
+  private CompletableFuture<Optional<PreparedOperation>> describe(
+      StoredOperation stored, List<StepText> steps) {
     List<StreamRequest> requests = new ArrayList<>();
     requests.add(request(PreparedOperation.opening(stored, /* onlyReads= */ true)));
     for (StepText step : steps) {
@@ -214,18 +231,29 @@ public final class OperationCall {
           StreamRequest.newBuilder().setDescribe(SqlText.newBuilder().setSql(step.sql())).build());
     }
     return look(requests)
-        .thenApply(result -> {
-          if (isOutOfDate(OperationJson.outcomeOf(result.answer()))) {
-            return Optional.empty();
-          }
-          List<DescribeResult> described =
-              resultsOf(result).subList(1, 1 + steps.size()).stream()
-                  .map(OperationCall::description)
-                  .toList();
-          PreparedOperation operation = new PreparedOperation(stored, steps, described);
-          cache.put(databaseId, operation);
-          return Optional.of(operation);
-        });
+        .thenCompose(result -> read(result, () -> prepared(stored, steps, result)));
+  }
+
+  private Optional<PreparedOperation> prepared(
+      StoredOperation stored, List<StepText> steps, Queries.Result result) {
+    if (isOutOfDate(OperationJson.outcomeOf(result.answer()))) {
+      return Optional.empty();
+    }
+    List<DescribeResult> described =
+        resultsOf(result).subList(1, 1 + steps.size()).stream()
+            .map(OperationCall::description)
+            .toList();
+    PreparedOperation operation = new PreparedOperation(stored, steps, described);
+    cache.put(databaseId, operation);
+    return Optional.of(operation);
+  }
+
+  /** A row or a description may have megabytes, and a malformed operation is read for each call. */
+  private <T> CompletableFuture<T> read(Queries.Result result, Supplier<T> reader) {
+    int bytes = result.answer().size();
+    return clientLoop
+        .budget()
+        .holding(access.tenant(), bytes, () -> clientLoop.work(access.tenant(), bytes, reader));
   }
 
   private static DescribeResult description(StreamResult result) {
@@ -258,13 +286,36 @@ public final class OperationCall {
   }
 
   private CompletableFuture<Queries.Result> send(Queries.Caller sender, Buffer requests) {
-    requests.put(CLOSE);
+    return send(sender, requests.size(), () -> requests);
+  }
+
+  /** A call of two bytes can stand for megabytes, so they are built only once they have room. */
+  private CompletableFuture<Queries.Result> send(
+      Queries.Caller sender, int bytes, Supplier<Buffer> requests) {
     return clientLoop
         .budget()
         .holding(
             access.tenant(),
-            requests.size(),
-            () -> clientLoop.run(access.checkCurrent(), "", requests, sender));
+            bytes,
+            () ->
+                bytes <= QueryScheduler.LIGHT_BYTES
+                    ? run(sender, requests.get())
+                    : awaitRation(bytes)
+                        .thenCompose(_ -> clientLoop.work(access.tenant(), bytes, requests))
+                        .thenCompose(built -> run(sender, built)));
+  }
+
+  /** The arguments have been charged as they arrived. */
+  private CompletableFuture<?> awaitRation(int bytes) {
+    long addedBytes = bytes - arguments.values().stream().mapToLong(Value::getSerializedSize).sum();
+    Duration pause = clientLoop.intake(access.tenant()).pauseAt(addedBytes, addedBytes);
+    return pause.isZero()
+        ? completedFuture(null)
+        : Futures.delay(clientLoop.context().loop(), pause);
+  }
+
+  private CompletableFuture<Queries.Result> run(Queries.Caller sender, Buffer requests) {
+    return clientLoop.run(access.checkCurrent(), "", requests.put(CLOSE), sender);
   }
 
   private static Buffer encode(List<StreamRequest> requests) {

@@ -4,6 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.protobuf.ByteString;
 import dev.flotilla.auth.EndUser;
 import dev.flotilla.edge.operation.StoredOperation.StepText;
@@ -20,6 +23,7 @@ import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.Value;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -49,14 +53,31 @@ final class PreparedOperation {
   private static final Value NULL =
       Value.newBuilder().setNull(Nothing.getDefaultInstance()).build();
 
-  /** A step's encoded condition, its SQL, and its parameters in the order of their numbers. */
-  private record Template(byte[] condition, byte[] sql, List<String> parameters) {}
+  /** What a step or a value takes in a batch beside its own bytes, at most. */
+  private static final int STEP_BYTES = 24;
+
+  private static final int VALUE_BYTES = 5;
+
+  /**
+   * One call's values, each once however many steps take it.
+   *
+   * @param batchBytes no less than the size of the batch
+   */
+  record Binding(List<Value> values, int batchBytes) {}
+
+  /** A step's encoded condition and its SQL, and for each number the place of its parameter. */
+  private record Template(byte[] condition, byte[] sql, ImmutableIntArray parameters) {}
+
+  /** {@code key} names the caller's argument or the user's claim. */
+  private record Parameter(String name, String key, int uses) {}
 
   final StoredOperation stored;
   private final boolean isForAnyone;
   private final byte[] opening;
   private final List<Template> templates = new ArrayList<>();
+  private final List<Parameter> parameters;
   private final byte[] commit;
+  private final int fixedBytes;
 
   /** The names of the caller's arguments, with no colon. */
   private final Set<String> argumentNames = new TreeSet<>();
@@ -67,21 +88,35 @@ final class PreparedOperation {
     this.isForAnyone = stored.isForAnyone();
     this.opening =
         opening(stored, described.stream().allMatch(DescribeResult::getIsReadonly)).toByteArray();
+    Multiset<String> uses = LinkedHashMultiset.create();
+    Map<String, Integer> places = new HashMap<>();
     for (int i = 0; i < steps.size(); i++) {
+      List<String> names = parameters(steps.get(i), described.get(i));
+      uses.addAll(names);
       templates.add(
           new Template(
               step(GUARD + 1 + i).build().toByteArray(),
               steps.get(i).sql().getBytes(UTF_8),
-              parameters(steps.get(i), described.get(i))));
+              ImmutableIntArray.copyOf(
+                  names.stream()
+                      .mapToInt(name -> places.computeIfAbsent(name, _ -> places.size())))));
     }
+    this.parameters =
+        uses.entrySet().stream().map(it -> parameter(it.getElement(), it.getCount())).toList();
     Step.Builder last = step(GUARD + 1 + steps.size()).setStmt(Stmt.newBuilder().setSql("COMMIT"));
     this.commit = StepList.newBuilder().addSteps(last).build().toByteArray();
 
-    List<String> all = templates.stream().flatMap(it -> it.parameters.stream()).toList();
-    all.stream()
-        .filter(it -> it.startsWith(CALLERS))
-        .forEach(it -> argumentNames.add(it.substring(1)));
-    if (!isForAnyone && all.stream().allMatch(it -> it.startsWith(CALLERS))) {
+    this.fixedBytes =
+        opening.length
+            + commit.length
+            + templates.stream()
+                .mapToInt(it -> STEP_BYTES + it.condition.length + it.sql.length)
+                .sum()
+            + VALUE_BYTES * uses.size();
+    parameters.stream()
+        .filter(it -> it.name.startsWith(CALLERS))
+        .forEach(it -> argumentNames.add(it.key));
+    if (!isForAnyone && argumentNames.size() == parameters.size()) {
       throw stored.malformed("it is for a user, but has neither $uid nor a $claim_ parameter");
     }
   }
@@ -103,13 +138,12 @@ final class PreparedOperation {
   }
 
   /**
-   * Adds the steps of one call to a batch. Values are bound by position, because Hrana would let an
-   * argument named {@code uid} fill {@code $uid}. Throws if the caller or the arguments do not fit.
+   * Finds one call's values and the size of its batch, and builds none of that. Throws if the
+   * caller or the arguments do not fit.
    *
    * @param user null for a caller who has not signed in, whose parameters are all NULL
    */
-  void write(
-      @Nullable EndUser user, Map<String, Value> arguments, long maxArgumentBytes, Buffer out) {
+  Binding bind(@Nullable EndUser user, Map<String, Value> arguments, int maxArgumentBytes) {
     if (user == null && !isForAnyone) {
       throw Code.FORBIDDEN.because("the operation " + stored.name() + " needs a user's token");
     }
@@ -118,25 +152,36 @@ final class PreparedOperation {
           "the operation %s takes exactly the arguments %s"
               .formatted(stored.name(), argumentNames));
     }
-    out.put(opening);
+    List<Value> values = new ArrayList<>(parameters.size());
     long argumentBytes = 0;
+    for (Parameter parameter : parameters) {
+      values.add(
+          parameter.name.startsWith(CALLERS)
+              ? requireNonNull(arguments.get(parameter.key))
+              : ofUser(user, parameter));
+      argumentBytes += (long) parameter.uses * values.getLast().getSerializedSize();
+    }
+    if (argumentBytes > maxArgumentBytes) {
+      throw Code.TOO_LARGE.because(
+          "the arguments, counted for each step that takes them, are larger than a request may be");
+    }
+    return new Binding(values, Math.toIntExact(fixedBytes + argumentBytes));
+  }
+
+  /**
+   * Adds the steps of one call to a batch. Values are bound by position, because Hrana would let an
+   * argument named {@code uid} fill {@code $uid}.
+   */
+  void write(Binding binding, Buffer out) {
+    out.put(opening);
     for (int i = 0; i < templates.size(); i++) {
       Template template = templates.get(i);
       int step = WireWriter.begin(out, StepList.STEPS_FIELD_NUMBER);
       int statement = WireWriter.begin(out.put(template.condition), Step.STMT_FIELD_NUMBER);
       WireWriter.bytes(out, Stmt.SQL_FIELD_NUMBER, template.sql);
-      for (String parameter : template.parameters) {
-        Value value =
-            parameter.startsWith(CALLERS)
-                ? requireNonNull(arguments.get(parameter.substring(1)))
-                : ofUser(user, parameter);
-        argumentBytes += value.getSerializedSize();
-        if (argumentBytes > maxArgumentBytes) {
-          throw Code.TOO_LARGE.because(
-              "the arguments, counted for each step that takes them, are larger than a request may"
-                  + " be");
-        }
-        WireWriter.message(out, Stmt.ARGS_FIELD_NUMBER, value);
+      for (int number = 0; number < template.parameters.length(); number++) {
+        WireWriter.message(
+            out, Stmt.ARGS_FIELD_NUMBER, binding.values.get(template.parameters.get(number)));
       }
       WireWriter.number(out, Stmt.WANT_ROWS_FIELD_NUMBER, i == templates.size() - 1 ? 1 : 0);
       WireWriter.end(out, statement);
@@ -177,15 +222,19 @@ final class PreparedOperation {
     return Step.newBuilder().setCondition(condition);
   }
 
+  private static Parameter parameter(String name, int uses) {
+    return new Parameter(name, name.substring(name.startsWith(CLAIM) ? CLAIM.length() : 1), uses);
+  }
+
   /** A claim that is a list or an object is given as its JSON. */
-  private static Value ofUser(@Nullable EndUser user, String parameter) {
+  private static Value ofUser(@Nullable EndUser user, Parameter parameter) {
     if (user == null) {
       return NULL;
     }
-    if (parameter.equals(UID)) {
+    if (parameter.name.equals(UID)) {
       return text(user.sub());
     }
-    JsonNode claim = user.claims().path(parameter.substring(CLAIM.length()));
+    JsonNode claim = user.claims().path(parameter.key);
     return switch (claim.getNodeType()) {
       case MISSING, NULL -> NULL;
       case STRING -> text(claim.textValue());

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * where the database last answered. Its object and its group judge each query all the same.
  */
 public final class Access {
+  private static final int OWN_BYTES = 128;
+
   private final DatabaseName name;
   private final Tenant tenant;
   private final Grant grant;
@@ -61,6 +63,11 @@ public final class Access {
   /** The token that it was given for. Only an end user's calls need to ask. */
   public Tokens.Verified token() {
     return requireNonNull(token);
+  }
+
+  /** Roughly what it keeps of the heap, which is mostly its token's claims. */
+  public int heapBytes() {
+    return OWN_BYTES + (token == null ? 0 : token.heapBytes());
   }
 
   boolean hasExpired() {

@@ -16,6 +16,8 @@ import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.HeapEstimate;
 import dev.flotilla.hrana.ServerMessage;
 import dev.flotilla.hrana.SocketOperation;
+import dev.flotilla.limits.Charge;
+import dev.flotilla.limits.LargeMessageLimiter;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -25,6 +27,7 @@ import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.StreamRequest;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -35,6 +38,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +46,18 @@ import org.jspecify.annotations.Nullable;
 /** What one WebSocket has open: its token, streams, cursors and stored SQL. It knows no frames. */
 final class Conversation implements SocketStream.Gate {
   private static final int MAX_STREAMS = 1_024;
+
+  /** An idle stream, with its baton or the reason for its end. */
+  private static final int STREAM_BYTES = 768;
+
+  /** A cursor, without its result. */
+  private static final int CURSOR_BYTES = 768;
+
+  /** The budget hears of each of four kinds of bytes only in blocks of this size. */
+  private static final int BLOCK_BYTES = 4 << 10;
+
+  /** What it has not heard of is paid for once, for as long as the socket lasts. */
+  private static final int STANDING_BYTES = 4 * BLOCK_BYTES;
 
   /**
    * While a socket is read for the sake of its lock's holder, its other streams may wait with this
@@ -52,7 +68,7 @@ final class Conversation implements SocketStream.Gate {
   /** How much the lock's holder may add to the answers of a socket that is backed up. */
   private static final int HOLDERS_ANSWER_BYTES = 1 << 20;
 
-  /** For its messages and its stored SQL. */
+  /** For its messages. */
   final Charge charge;
 
   /** For the frames that the client has yet to take. */
@@ -61,11 +77,15 @@ final class Conversation implements SocketStream.Gate {
   /** For what its requests take once they are decoded. */
   private final Charge decoded;
 
+  private final Charge kept;
+  private final Charge standing;
+
   private final ClientLoop clientLoop;
   private final Queries.Caller caller;
   private final Budget budget;
   private final Address address;
   private final int maxPipelineBytes;
+  private final Belongings belongings;
   private final SocketSql storedSql;
   private final Map<Integer, SocketStream> streams = new LinkedHashMap<>();
 
@@ -74,10 +94,8 @@ final class Conversation implements SocketStream.Gate {
 
   private final Map<Integer, Cursor> cursors = new LinkedHashMap<>();
 
-  /** Ids whose opening failed. They stay in use until the client closes them. */
-  private final Map<Integer, Failure> refusedStreams = new HashMap<>();
-
-  private final Map<Integer, Failure> refusedCursors = new HashMap<>();
+  private final RefusedIds refusedStreams;
+  private final RefusedIds refusedCursors;
 
   /** The streams that got requests since the last {@link #dispatch}. */
   private final Set<SocketStream> touched = new LinkedHashSet<>();
@@ -92,7 +110,9 @@ final class Conversation implements SocketStream.Gate {
    */
   private boolean hasLostKeysOff;
 
-  private @Nullable Access access;
+  private @Nullable Greeting greeting;
+  private boolean hasEnded;
+  private Consumer<Duration> pauseReading = _ -> {};
   private boolean frozen;
 
   /** Whether the client has so much to read that no more is asked of hosts. */
@@ -113,16 +133,26 @@ final class Conversation implements SocketStream.Gate {
     this.budget = clientLoop.budget();
     this.address = address;
     this.maxPipelineBytes = limits.requestBytes();
-    this.charge = new Charge(budget::holdRequest);
-    this.unwritten = new Charge(budget::holdAnswer);
-    this.decoded = new Charge(budget::holdRequest);
+    this.charge = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdRequest);
+    this.unwritten = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdAnswer);
+    this.decoded = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdRequest);
     this.unread = unread;
     this.inFlight = new MessagesInFlight(clientLoop.context().loop());
-    this.storedSql = new SocketSql(charge, limits.requestBytes());
+    this.kept = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdRequest);
+    this.standing = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdStanding);
+    standing.set(STANDING_BYTES);
+    this.belongings = new Belongings(kept);
+    this.storedSql = new SocketSql(belongings, limits.requestBytes());
+    this.refusedStreams = new RefusedIds(belongings, MAX_STREAMS);
+    this.refusedCursors = new RefusedIds(belongings, MAX_STREAMS);
+  }
+
+  void pauseReadingThrough(Consumer<Duration> socket) {
+    pauseReading = socket;
   }
 
   boolean isGreeted() {
-    return access != null;
+    return greeting != null;
   }
 
   /**
@@ -136,7 +166,7 @@ final class Conversation implements SocketStream.Gate {
         if (!isGreeted()) {
           throw reason;
         }
-        cursor.ifPresent(unopened -> noteRefused(refusedCursors, unopened, reason));
+        cursor.ifPresent(unopened -> refusedCursors.add(unopened, reason));
         yield completedFuture(new ServerMessage.Failed(id, error(reason)));
       }
       case ClientMessage.Request(int id, SocketOperation operation) -> {
@@ -163,7 +193,7 @@ final class Conversation implements SocketStream.Gate {
 
   /** Ends one that is at rest. The result goes on with it, and is called on the loop that does. */
   Function<ClientLoop, Conversation> leave() {
-    Access granted = requireNonNull(access);
+    Access granted = access();
     Map<Integer, String> texts = storedSql.texts();
     end();
     return next -> {
@@ -180,12 +210,16 @@ final class Conversation implements SocketStream.Gate {
   }
 
   Tenant tenant() {
-    return access == null ? Budget.NOBODY : access.tenant();
+    return greeting == null ? Budget.NOBODY : access().tenant();
+  }
+
+  private Access access() {
+    return requireNonNull(greeting).access;
   }
 
   /** What stays held until the client closes it. */
   long keptBytes() {
-    return storedSql.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
+    return belongings.bytes() + cursors.values().stream().mapToLong(Cursor::bytes).sum();
   }
 
   /** How many things it keeps until the client closes them. Its token is one. */
@@ -302,13 +336,21 @@ final class Conversation implements SocketStream.Gate {
     backedUp = false;
     frozen = false;
     List<SocketStream> abandoned = List.copyOf(unclosed);
-    unclosed.clear();
+    abandoned.forEach(this::onClosed);
     abandoned.forEach(SocketStream::abandon);
     streams.clear();
     dispatch();
     cursors.values().forEach(Cursor::close);
     cursors.clear();
     storedSql.clear();
+    refusedStreams.clear();
+    refusedCursors.clear();
+    if (greeting != null && !hasEnded) {
+      greeting.release();
+    }
+    hasEnded = true;
+    belongings.releaseSlots();
+    standing.set(0);
   }
 
   private ServerMessage greet(String offered) {
@@ -323,8 +365,11 @@ final class Conversation implements SocketStream.Gate {
   }
 
   private void grant(Access granted) {
-    access = granted;
-    List.of(charge, unwritten, decoded).forEach(it -> it.moveTo(granted.tenant()));
+    if (greeting != null) {
+      greeting.release();
+    }
+    greeting = new Greeting(granted, belongings);
+    List.of(charge, unwritten, decoded, kept, standing).forEach(it -> it.moveTo(granted.tenant()));
   }
 
   private CompletableFuture<ServerMessage> perform(int id, SocketOperation operation) {
@@ -349,13 +394,13 @@ final class Conversation implements SocketStream.Gate {
   private @Nullable Failure refusalOf(SocketOperation operation) {
     return switch (operation) {
       case SocketOperation.OpenStream(int stream) ->
-          streams.size() >= MAX_STREAMS ? noteRefused(refusedStreams, stream, tooMany()) : null;
+          streams.size() >= MAX_STREAMS ? refusedStreams.add(stream, tooMany()) : null;
       case SocketOperation.OpenCursor(int stream, int cursor, _) ->
-          cursors.size() >= MAX_STREAMS || refusedStreams.containsKey(stream)
-              ? noteRefused(refusedCursors, cursor, tooMany())
+          cursors.size() >= MAX_STREAMS || refusedStreams.reasonFor(stream) != null
+              ? refusedCursors.add(cursor, tooMany())
               : null;
-      case SocketOperation.Run(int stream, _) -> refusedStreams.get(stream);
-      case SocketOperation.FetchCursor(int cursor, _) -> refusedCursors.get(cursor);
+      case SocketOperation.Run(int stream, _) -> refusedStreams.reasonFor(stream);
+      case SocketOperation.FetchCursor(int cursor, _) -> refusedCursors.reasonFor(cursor);
       case SocketOperation.Plain _ -> null;
     };
   }
@@ -365,14 +410,6 @@ final class Conversation implements SocketStream.Gate {
         "a connection can have %s open streams, and as many cursors".formatted(MAX_STREAMS));
   }
 
-  private static Failure noteRefused(Map<Integer, Failure> refused, int id, Failure reason) {
-    if (refused.size() >= MAX_STREAMS) {
-      throw Code.OVERLOADED.because("too many streams or cursors were refused, and never closed");
-    }
-    refused.put(id, reason);
-    return reason;
-  }
-
   private CompletableFuture<?> perform(SocketOperation.Plain operation) {
     CompletableFuture<?> done = completedFuture(null);
     switch (operation) {
@@ -380,10 +417,10 @@ final class Conversation implements SocketStream.Gate {
         checkFree(streams, "stream", stream);
         // The token is checked for each pipeline, since it can expire or be replaced.
         SocketStream opened =
-            new SocketStream(
-                clientLoop, () -> requireNonNull(access), this, caller, maxPipelineBytes);
+            new SocketStream(clientLoop, this::access, this, caller, maxPipelineBytes);
         streams.put(stream, opened);
         unclosed.add(opened);
+        belongings.add(STREAM_BYTES);
       }
       case SocketOperation.CloseStream(int stream) -> done = closeStream(stream);
       case SocketOperation.OpenCursor(int stream, int cursor, StepList batch) -> {
@@ -392,14 +429,11 @@ final class Conversation implements SocketStream.Gate {
             submit(
                 stream,
                 StreamRequest.newBuilder().setBatch(RunBatch.newBuilder().setBatch(batch)).build());
-        cursors.put(
-            cursor,
-            new Cursor(
-                budget, tenant(), stream, result, this::keptBytes, checkerFor(stream, result)));
+        cursors.put(cursor, newCursor(stream, result));
         done = result;
       }
       case SocketOperation.CloseCursor(int cursor) -> {
-        refusedCursors.remove(cursor);
+        var _ = refusedCursors.remove(cursor);
         // It may have been closed with its stream.
         Optional.ofNullable(cursors.remove(cursor)).ifPresent(Cursor::close);
       }
@@ -409,17 +443,29 @@ final class Conversation implements SocketStream.Gate {
     return done;
   }
 
+  private Cursor newCursor(int stream, CompletableFuture<EncodedResult> result) {
+    Greeting opener = requireNonNull(greeting).retain();
+    belongings.add(CURSOR_BYTES);
+    Runnable onClosed =
+        () -> {
+          belongings.remove(CURSOR_BYTES);
+          opener.release();
+        };
+    return new Cursor(
+        budget, tenant(), stream, result, this::keptBytes, checkerFor(stream, result), onClosed);
+  }
+
   /** Checks the socket's token of the moment against the database that gave a result. */
   private Supplier<CompletableFuture<?>> checkerFor(int id, CompletableFuture<?> result) {
     SocketStream stream = find(streams, "stream", id);
     CompletableFuture<Route> source = result.thenApply(_ -> stream.answeredBy());
-    Access opener = requireNonNull(access);
+    Access opener = access();
     return () ->
         source.thenCompose(route -> {
-          if (!requireNonNull(access).readsAsMuchAs(opener)) {
+          if (!access().readsAsMuchAs(opener)) {
             throw Code.FORBIDDEN.because("the cursor was opened by a token with other rules");
           }
-          return clientLoop.recheck(requireNonNull(access).pinnedTo(route));
+          return clientLoop.recheck(access().pinnedTo(route));
         });
   }
 
@@ -444,11 +490,25 @@ final class Conversation implements SocketStream.Gate {
     try {
       budget.checkRoom(tenant(), bytes, bytes);
       checkRoomBehindLock(stream);
+      awaitRation(storedSql.addedBytes());
     } catch (Failure overloaded) {
       return stream.refuse(overloaded);
     }
     decoded.add(bytes);
-    return stream.submit(expanded).whenComplete((_, _) -> decoded.add(-bytes));
+    Greeting sender = requireNonNull(greeting).retain();
+    return stream
+        .submit(expanded)
+        .whenComplete((_, _) -> {
+          decoded.add(-bytes);
+          sender.release();
+        });
+  }
+
+  /** A few bytes can name megabytes of stored SQL, which count as if they had just arrived. */
+  private void awaitRation(long addedBytes) {
+    if (addedBytes > LargeMessageLimiter.FREE_BYTES) {
+      pauseReading.accept(intake().pauseAt(addedBytes, addedBytes));
+    }
   }
 
   private void checkRoomBehindLock(SocketStream stream) {
@@ -461,7 +521,7 @@ final class Conversation implements SocketStream.Gate {
   }
 
   private CompletableFuture<?> closeStream(int id) {
-    if (refusedStreams.remove(id) != null && !streams.containsKey(id)) {
+    if (refusedStreams.remove(id) && !streams.containsKey(id)) {
       return completedFuture(null);
     }
     SocketStream stream = find(streams, "stream", id);
@@ -474,7 +534,13 @@ final class Conversation implements SocketStream.Gate {
         open.remove();
       }
     }
-    return stream.close().thenRun(() -> unclosed.remove(stream));
+    return stream.close().thenRun(() -> onClosed(stream));
+  }
+
+  private void onClosed(SocketStream stream) {
+    if (unclosed.remove(stream)) {
+      belongings.remove(STREAM_BYTES);
+    }
   }
 
   private static <T> T find(Map<Integer, T> open, String kind, int id) {

@@ -18,6 +18,7 @@ final class Cursor {
   private final Budget budget;
   private final Tenant tenant;
   private final int stream;
+  private final Runnable onClosed;
 
   /** Completes once the batch has run and every earlier call has been answered. */
   private CompletableFuture<CursorEntries> entries;
@@ -37,7 +38,9 @@ final class Cursor {
       int stream,
       CompletableFuture<EncodedResult> result,
       LongSupplier besideBytes,
-      Supplier<CompletableFuture<?>> checkAccess) {
+      Supplier<CompletableFuture<?>> checkAccess,
+      Runnable onClosed) {
+    this.onClosed = onClosed;
     this.checkAccess = checkAccess;
     this.budget = budget;
     this.tenant = tenant;
@@ -92,7 +95,10 @@ final class Cursor {
   }
 
   void close() {
-    entries.whenComplete((_, _) -> budget.releaseAnswer(tenant, heldBytes));
+    entries.whenComplete((_, _) -> {
+      budget.releaseAnswer(tenant, heldBytes);
+      onClosed.run();
+    });
   }
 
   /** A client would take 429 or 503 to mean that its batch had not run. */

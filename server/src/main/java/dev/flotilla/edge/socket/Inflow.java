@@ -38,7 +38,7 @@ final class Inflow extends ChannelDuplexHandler {
   /** Of the message that is arriving, once that is large. */
   private @Nullable Intake intake;
 
-  private boolean paused;
+  private int pauses;
   private int unanswered;
   private long unansweredBytes;
 
@@ -64,7 +64,7 @@ final class Inflow extends ChannelDuplexHandler {
   }
 
   boolean isAtRest() {
-    return !awaitsAnswers() && !isMidMessage() && !paused;
+    return !awaitsAnswers() && !isMidMessage() && pauses == 0;
   }
 
   /** The message that was arriving is whole, or never will be. */
@@ -89,7 +89,7 @@ final class Inflow extends ChannelDuplexHandler {
   /** A decoder that has half a frame asks for more, whatever the channel is set to do. */
   @Override
   public void read(ChannelHandlerContext next) {
-    if (!paused) {
+    if (pauses == 0) {
       next.read();
     }
   }
@@ -126,15 +126,18 @@ final class Inflow extends ChannelDuplexHandler {
     if (intake == null) {
       intake = conversation.intake();
     }
-    Duration pause = intake.pauseAt(partialBytes, /* declaredBytes= */ 0);
+    pauseFor(intake.pauseAt(partialBytes, /* declaredBytes= */ 0));
+  }
+
+  void pauseFor(Duration pause) {
     if (!pause.isZero()) {
-      setPaused(true);
-      context.loop().schedule(pause, () -> setPaused(false));
+      addPauses(1);
+      context.loop().schedule(pause, () -> addPauses(-1));
     }
   }
 
-  private void setPaused(boolean now) {
-    paused = now;
+  private void addPauses(int more) {
+    pauses += more;
     readIfWanted();
   }
 
@@ -142,7 +145,7 @@ final class Inflow extends ChannelDuplexHandler {
   private void readIfWanted() {
     boolean hasRoom =
         unanswered < MAX_UNANSWERED && unansweredBytes < context.limits().requestBytes();
-    boolean wanted = !paused && (hasRoom || conversation.awaitsLockHolder());
+    boolean wanted = pauses == 0 && (hasRoom || conversation.awaitsLockHolder());
     if (wanted != channel.config().isAutoRead()) {
       channel.config().setAutoRead(wanted);
     }

@@ -137,6 +137,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame> implement
     if (conversation.isGreeted()) {
       tab.chargeTo(conversation.tenant());
     }
+    conversation.pauseReadingThrough(inflow::pauseFor);
     outflow.install();
     channel.pipeline().addFirst(inflow).addLast(this);
     return this;

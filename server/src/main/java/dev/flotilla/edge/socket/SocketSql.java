@@ -1,10 +1,12 @@
 package dev.flotilla.edge.socket;
 
+import dev.flotilla.hrana.HeapEstimate;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.hrana.SqlText;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -14,8 +16,9 @@ import java.util.Optional;
  */
 final class SocketSql {
   private static final int MAX_TEXTS = 4_096;
+  private static final int TEXT_BYTES = 80;
 
-  private final Charge charge;
+  private final Belongings belongings;
   private final int maxBytes;
   private final Map<Integer, String> texts = new HashMap<>();
   private long storedBytes;
@@ -24,8 +27,8 @@ final class SocketSql {
   private long roomBytes;
 
   /** {@code maxBytes} bounds all texts together, and what they add to one request. */
-  SocketSql(Charge charge, int maxBytes) {
-    this.charge = charge;
+  SocketSql(Belongings belongings, int maxBytes) {
+    this.belongings = belongings;
     this.maxBytes = maxBytes;
   }
 
@@ -38,13 +41,15 @@ final class SocketSql {
           "a connection can store " + MAX_TEXTS + " SQL texts, of " + maxBytes + " bytes in all");
     }
     texts.put(id, sql);
-    account(sql.length());
+    storedBytes += sql.length();
+    belongings.add(TEXT_BYTES + HeapEstimate.of(sql));
   }
 
   void remove(int id) {
     String sql = texts.remove(id);
     if (sql != null) {
-      account(-sql.length());
+      storedBytes -= sql.length();
+      belongings.remove(TEXT_BYTES + HeapEstimate.of(sql));
     }
   }
 
@@ -62,8 +67,7 @@ final class SocketSql {
   }
 
   void clear() {
-    texts.clear();
-    account(-storedBytes);
+    List.copyOf(texts.keySet()).forEach(this::remove);
   }
 
   /** An id that is unknown, or that comes with a text, is left for the object to report. */
@@ -113,10 +117,5 @@ final class SocketSql {
           "with its stored SQL, the request is larger than the limit of " + maxBytes + " bytes");
     }
     return sql;
-  }
-
-  private void account(long bytes) {
-    storedBytes += bytes;
-    charge.add(bytes);
   }
 }

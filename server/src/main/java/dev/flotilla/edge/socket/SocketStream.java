@@ -22,9 +22,9 @@ import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -81,7 +81,9 @@ final class SocketStream {
   private final Gate gate;
   private final Queries.Caller caller;
   private final int maxPipelineBytes;
-  private final Deque<Pending> waiting = new ArrayDeque<>();
+
+  @SuppressWarnings("JdkObsolete") // An array would keep the size of the stream's longest queue.
+  private final Deque<Pending> waiting = new LinkedList<>();
 
   private String baton = "";
   private boolean busy;

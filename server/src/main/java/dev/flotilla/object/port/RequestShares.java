@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
@@ -22,9 +23,10 @@ public final class RequestShares {
   private static final int BYTES_PER_WEIGHT = 32 << 10;
 
   private final Loop clock;
-  private final FairPool pool = new FairPool(MAX_WEIGHT, FairShare.HALF);
+  private final FairPool pool;
 
-  public RequestShares(Loop clock) {
+  public RequestShares(Loop clock, HeapPool heap) {
+    this.pool = heap.newChild((long) MAX_WEIGHT * BYTES_PER_WEIGHT, FairShare.HALF);
     this.clock = clock;
   }
 
@@ -73,15 +75,15 @@ public final class RequestShares {
   /** Gives the weight of a request that keeps this many bytes. */
   public int draw(Tenant tenant, long bytes) {
     int weight = (int) (1 + bytes / BYTES_PER_WEIGHT);
-    pool.overdraw(tenant, weight);
+    pool.overdraw(tenant, (long) weight * BYTES_PER_WEIGHT);
     return weight;
   }
 
   public void giveBack(Tenant tenant, int weight) {
-    pool.giveBack(tenant, weight);
+    pool.giveBack(tenant, (long) weight * BYTES_PER_WEIGHT);
   }
 
   public long totalWeight() {
-    return pool.totalDrawn();
+    return pool.totalDrawn() / BYTES_PER_WEIGHT;
   }
 }

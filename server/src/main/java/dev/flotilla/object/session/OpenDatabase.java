@@ -1,5 +1,6 @@
 package dev.flotilla.object.session;
 
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.ShardPort;
@@ -49,7 +50,7 @@ public final class OpenDatabase implements SqlThread.Subject {
   /** A move or a restore holds its gate, so even a lone read that has passed there must not end. */
   public volatile boolean isGateShut;
 
-  public OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, WriteLock lock) {
+  public OpenDatabase(Database record, ShardPort shard, WorkingCopy pages, FairPool nodeBacklog) {
     this.account = record.getAccount();
     this.tenant = new Tenant(account, record.getRoute().getId());
     this.namedTenant = new Tenant(account, record.getName());
@@ -57,7 +58,7 @@ public final class OpenDatabase implements SqlThread.Subject {
     this.shard = shard;
     this.usageGate = shard.usageGate();
     this.pages = pages;
-    this.lock = lock;
+    this.lock = new WriteLock(pages, tenant, nodeBacklog);
     this.activity = new Activity(record, shard::onActive);
   }
 

@@ -1,6 +1,7 @@
 package dev.flotilla.object.session;
 
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.object.version.Commit;
@@ -70,7 +71,14 @@ public final class ReadWriteSession implements Backing {
 
   private final Executor background;
   private final PageLoader loader = new PageLoader();
+  private final KeptConnections kept;
   private OpenDatabase database;
+
+  /** What {@link #kept} has been told of its SQLite connection. */
+  private long keptBytes;
+
+  /** What the node's backlog has been told of the turn's commits. */
+  private long unpublishedBytes;
 
   // These belong to the running request. Its key is kept until a commit has it, and its job is null
   // if a client sent it.
@@ -102,7 +110,9 @@ public final class ReadWriteSession implements Backing {
   private boolean isNextCommitRestricted;
   private @Nullable DamagedPageException damage;
 
-  ReadWriteSession(Session.Factory sessions, Executor background, OpenDatabase database) {
+  ReadWriteSession(
+      Session.Factory sessions, KeptConnections kept, Executor background, OpenDatabase database) {
+    this.kept = kept;
     this.background = background;
     this.database = database;
     this.base = database.pages.stored();
@@ -185,6 +195,7 @@ public final class ReadWriteSession implements Backing {
   public List<Commit> takeCommits() {
     List<Commit> taken = List.copyOf(commits);
     commits.clear();
+    chargeUnpublished(-unpublishedBytes);
     base = latest;
     committedBytes = 0;
     hasWritten = false;
@@ -208,14 +219,48 @@ public final class ReadWriteSession implements Backing {
       ending = new Ending(isClosed, isClosed || session.inTransaction() ? null : session.pack());
       if (!ending.keepsConnection()) {
         session.reset();
+        setKeptBytes(0);
       }
     }
     return ending;
   }
 
+  /**
+   * Charges for the SQLite connection that a turn leaves, if it leaves one. Call it on the turn's
+   * thread: the loop may lag far behind the workers. False, and the stream is rolled back, if that
+   * would take the tenant past its share.
+   */
+  public boolean tryKeep(FairShare share) {
+    long moreBytes = session.undrawnBytes() - keptBytes;
+    boolean fits = moreBytes <= 0 || kept.hasRoom(tenant(), moreBytes, share);
+    if (!fits) {
+      session.reset();
+    }
+    keep();
+    return fits;
+  }
+
+  /** The same, for one that cannot be refused. */
+  public void keep() {
+    setKeptBytes(session.undrawnBytes());
+  }
+
+  /** The idle streams' memory counts its connection, until the next {@link #keep}. */
+  public void onIdle() {
+    setKeptBytes(0);
+  }
+
+  private void setKeptBytes(long bytes) {
+    if (bytes != keptBytes) {
+      kept.add(tenant(), bytes - keptBytes);
+      keptBytes = bytes;
+    }
+  }
+
   /** Throws away the stream, and all that the turn has done. */
   public void rewind() {
     session.reset();
+    setKeptBytes(0);
     session.release();
     answer.clear();
     endTurn();
@@ -228,6 +273,7 @@ public final class ReadWriteSession implements Backing {
     }
     published = false;
     commits.clear();
+    chargeUnpublished(-unpublishedBytes);
     loader.clear();
     latest = base;
     snapshot = reading ? snapshot : base;
@@ -308,7 +354,9 @@ public final class ReadWriteSession implements Backing {
     }
     writing =
         mayWrite
-            && database.lock.hasRoomAfter(committedBytes)
+            && (mayWait
+                ? database.lock.hasRoomAfter(committedBytes)
+                : database.lock.hasRoomForBrief(committedBytes))
             && (isDraft || database.lock.tryTake(this, base));
     hasWritten |= writing;
     return writing ? Lock.GRANTED : Lock.BUSY;
@@ -360,7 +408,18 @@ public final class ReadWriteSession implements Backing {
 
   @Override
   public void afterCommit(TableChanges tables) {
-    latest.tables = tables;
+    latest.setTables(tables);
+    if (mayWait) {
+      chargeUnpublished(commits.getLast().heapBytes());
+    }
+  }
+
+  /** Workers can make commits far faster than a busy loop hears of them. */
+  private void chargeUnpublished(long bytes) {
+    if (bytes != 0) {
+      database.lock.chargeUnpublished(bytes);
+      unpublishedBytes += bytes;
+    }
   }
 
   @Override

@@ -16,12 +16,15 @@ public final class ReadWriteSessions {
   private final Session.Factory sessions;
   private final TurnRunners workers;
   private final NodeContext context;
+  private final KeptConnections kept;
   private final Deque<ReadWriteSession> idle = new ArrayDeque<>();
 
   public ReadWriteSessions(Session.Factory sessions, TurnRunners workers, NodeContext context) {
     this.sessions = sessions;
     this.workers = workers;
     this.context = context;
+    this.kept = new KeptConnections(sessions.statementMemory());
+    context.metrics().gauge("flotilla.objects.kept.bytes", kept, KeptConnections::total);
   }
 
   public ReadWriteSession take(OpenDatabase database) {
@@ -37,7 +40,7 @@ public final class ReadWriteSessions {
   }
 
   ReadWriteSession open(OpenDatabase database) {
-    return new ReadWriteSession(sessions, context.background(), database);
+    return new ReadWriteSession(sessions, kept, context.background(), database);
   }
 
   /** Takes back one whose session has been reset. */
@@ -52,6 +55,12 @@ public final class ReadWriteSessions {
   /** On a worker, since it may have much to roll back. No turn may be running. */
   public void close(ReadWriteSession connection) {
     connection.runUnder(TurnRunners.Pace.FREE, /* mayWait= */ true);
-    workers.of(connection.tenant()).execute(connection.session::close);
+    connection.keep();
+    workers
+        .of(connection.tenant())
+        .execute(() -> {
+          connection.session.close();
+          connection.keep();
+        });
   }
 }

@@ -36,6 +36,15 @@ public record Commit(
     return new CommitEntry(lastEntry).commandAt(millis, time.earliestMillis());
   }
 
+  /** Roughly what it keeps of the heap until it is stored: its pages, and its entries. */
+  public long heapBytes() {
+    long bytes = version.heapBytes();
+    for (int i = 0; i < parts.size(); i++) {
+      bytes += parts.get(i).size();
+    }
+    return bytes;
+  }
+
   /** False for the host's own upkeep, which only happens to run in a client's request. */
   public boolean isTenants() {
     return parts.getLast().isTenants();

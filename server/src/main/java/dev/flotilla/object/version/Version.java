@@ -16,6 +16,8 @@ public final class Version {
   /** What one database may have on its way to the log before its writers wait. */
   static final long DATABASE_BACKLOG_BYTES = 16L << 20;
 
+  private static final long SPILLED_HEAP_BYTES = 4L << 20;
+
   /**
    * A commit's pages, in rising order. Only the first {@code count} of each array are in use. A
    * page that {@link #isSpilled} is in {@code spill}.
@@ -84,8 +86,11 @@ public final class Version {
   /** The start of page 1, once somebody has read it. */
   public volatile byte @Nullable [] header;
 
-  /** What its commit has changed. */
-  public volatile TableChanges tables = TableChanges.UNKNOWN;
+  /** What its commit has changed, until that is stored. The names may take megabytes. */
+  volatile TableChanges tables = TableChanges.UNKNOWN;
+
+  /** What those took when they were set. */
+  private long tablesBytes;
 
   /** A hint that a draft is writing the next version, so that a second would be in vain. */
   public volatile boolean isDrafted;
@@ -113,6 +118,17 @@ public final class Version {
     this.spill = changes == null ? null : changes.spill;
     long bytes = changes == null ? 0 : (long) Math.max(1, changes.count) * Page.BYTES;
     this.weightBytes = spill == null ? bytes : Math.min(bytes, DATABASE_BACKLOG_BYTES);
+  }
+
+  /** Call it before any other thread has the version. */
+  public void setTables(TableChanges changed) {
+    tables = changed;
+    tablesBytes = changed.heapBytes();
+  }
+
+  /** Until it is stored. Of a commit that has spilled, a few entries at a time are on the heap. */
+  long heapBytes() {
+    return tablesBytes + (spill == null ? weightBytes : Math.min(weightBytes, SPILLED_HEAP_BYTES));
   }
 
   /** There are none unless commits have lately overlapped. */

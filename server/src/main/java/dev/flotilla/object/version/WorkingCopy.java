@@ -116,6 +116,7 @@ public final class WorkingCopy {
     }
     stored = next;
     next.changes = null;
+    next.tables = TableChanges.UNKNOWN;
     if (next == head) {
       next.recent = RecentPages.NONE;
     }

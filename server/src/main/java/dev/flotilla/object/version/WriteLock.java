@@ -1,6 +1,10 @@
 package dev.flotilla.object.version;
 
-import java.util.concurrent.atomic.AtomicLong;
+import dev.flotilla.limits.Charge;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.HeapPool;
+import dev.flotilla.limits.Tenant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,17 +12,23 @@ import org.jspecify.annotations.Nullable;
  * staged the holder's commits.
  *
  * <p>It is also the brake on writers: nobody gets it while a commit is staged, or the log is far
- * behind.
+ * behind, or its tenant has its share of the heap for commits that are not stored yet.
  */
-@SuppressWarnings("ReferenceEquality")
-public // A writer is its identity.
-final class WriteLock {
+@SuppressWarnings("ReferenceEquality") // A writer is its identity.
+public final class WriteLock {
 
-  /** Past this, a database has one commit in the log at a time. Those that have none go on. */
   private static final long NODE_BACKLOG_BYTES = 256L << 20;
 
+  /** A backlog of less than this is part of what its request costs. */
+  private static final int BLOCK_BYTES = 32 << 10;
+
+  /** A commit's size is not known as its transaction begins. Up to this, it asks no other pool. */
+  private static final long EXPECTED_BYTES = 2 << 20;
+
   private final WorkingCopy pages;
-  private final AtomicLong nodeBacklogBytes;
+  private final FairPool nodeBacklog;
+  private final Tenant tenant;
+  private final Charge charge;
 
   private volatile @Nullable Object holder;
 
@@ -28,9 +38,16 @@ final class WriteLock {
   /** The size of the commits that are staged or published, and not stored. The loop writes it. */
   private volatile long backlogBytes;
 
-  public WriteLock(WorkingCopy pages, AtomicLong nodeBacklogBytes) {
+  public WriteLock(WorkingCopy pages, Tenant tenant, FairPool nodeBacklog) {
     this.pages = pages;
-    this.nodeBacklogBytes = nodeBacklogBytes;
+    this.tenant = tenant;
+    this.nodeBacklog = nodeBacklog;
+    this.charge = new Charge(tenant, BLOCK_BYTES, nodeBacklog::overdraw);
+  }
+
+  /** For the heap of all of a node's commits that are not stored yet. */
+  public static FairPool newNodeBacklog(HeapPool heap) {
+    return heap.newChild(NODE_BACKLOG_BYTES, FairShare.HALF);
   }
 
   /** Takes it, unless another has it or has committed since {@code seen}. */
@@ -61,18 +78,46 @@ final class WriteLock {
 
   /** Whether a transaction may start to write, after commits of this weight in its own turn. */
   public boolean hasRoomAfter(long unpublishedBytes) {
-    if (isStaging) {
-      return false;
-    }
-    long own = backlogBytes + unpublishedBytes;
-    return own == 0
-        || (own < Version.DATABASE_BACKLOG_BYTES && nodeBacklogBytes.get() < NODE_BACKLOG_BYTES);
+    return hasOwnRoom(unpublishedBytes)
+        && (nodeBacklog.totalDrawn() <= HeapPool.MODEST_BYTES
+            || nodeBacklog.hasRoomFor(tenant, EXPECTED_BYTES)
+            || nodeBacklog.hasReserveFor(tenant));
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate")
-  public // It has one writer.
-  void addBacklog(long bytes) {
-    backlogBytes += bytes;
-    nodeBacklogBytes.addAndGet(bytes);
+  /** A brief turn's commit is small, so it need not wait behind its account's large ones. */
+  public boolean hasRoomForBrief(long unpublishedBytes) {
+    return hasOwnRoom(unpublishedBytes)
+        && (nodeBacklog.hasRoomFor(tenant, FairShare.SEVEN_EIGHTHS)
+            || nodeBacklog.hasReserveFor(tenant));
+  }
+
+  /** Whether a writer that still waits can only be waiting for other databases' commits. */
+  public boolean awaitsOthers() {
+    return isFree() && !isStaging && backlogBytes == 0 && !hasRoomAfter(0);
+  }
+
+  private boolean hasOwnRoom(long unpublishedBytes) {
+    return !isStaging && backlogBytes + unpublishedBytes < Version.DATABASE_BACKLOG_BYTES;
+  }
+
+  /** For commits that the loop has not heard of yet, and negative once it has. For any thread. */
+  public void chargeUnpublished(long heapBytes) {
+    nodeBacklog.overdraw(tenant, heapBytes);
+  }
+
+  /** The commit is staged or published. */
+  public void onSubmitted(Commit commit) {
+    addBacklog(commit, 1);
+  }
+
+  /** It has been stored, or never will be. */
+  public void onSettled(Commit commit) {
+    addBacklog(commit, -1);
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // It has one writer.
+  private void addBacklog(Commit commit, int sign) {
+    backlogBytes += sign * commit.version().weightBytes;
+    charge.add(sign * commit.heapBytes());
   }
 }

@@ -302,6 +302,11 @@ public final class PooledConnection extends ConnectionPool.Entry {
     return OWN_HEAP_BYTES + sandbox.memoryBytes() + statements.heapBytes();
   }
 
+  /** The part of {@link #memoryBytes} that the node's pools know of. */
+  public long drawnBytes() {
+    return sandbox.drawnBytes();
+  }
+
   @Override
   void close() {
     file.onRollingBack();

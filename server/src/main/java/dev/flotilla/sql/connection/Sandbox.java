@@ -402,4 +402,8 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   long memoryBytes() {
     return memory.usedBytes() + stagedPages.usedBytes();
   }
+
+  long drawnBytes() {
+    return memory.usedOfPool() + stagedPages.usedOfPool();
+  }
 }

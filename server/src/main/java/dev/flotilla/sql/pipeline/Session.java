@@ -1,5 +1,6 @@
 package dev.flotilla.sql.pipeline;
 
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.connection.Backing;
@@ -31,6 +32,9 @@ public interface Session extends AutoCloseable {
     default WriterVersion writerVersion() {
       return WriterVersion.of(library());
     }
+
+    /** What large statements draw on. */
+    FairPool statementMemory();
 
     /** What its large statements are not using. */
     default Loan.Lender spareMemory() {
@@ -107,7 +111,10 @@ public interface Session extends AutoCloseable {
   /** Roughly the memory that the stream holds, native and heap. It is cheap to ask. */
   long memoryBytes();
 
-  /** The part of that which is stored SQL. */
+  /** The part of that which its connection holds, and has drawn from no pool. */
+  long undrawnBytes();
+
+  /** The part of {@link #memoryBytes} which is stored SQL. */
   long storedSqlBytes();
 
   /**

@@ -6,6 +6,8 @@ import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_NOMEM;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.FairShare;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.ConnectionPool;
@@ -34,6 +36,7 @@ public final class Sessions implements Session.Factory {
   private static final long STAGED_BYTES = 256 * MIB;
 
   private final SessionResources shared;
+  private final FairPool sqlMemory;
   private IntSupplier level = () -> Integer.MAX_VALUE;
   private Loan.Lender spareMemory = Loan.Lender.NONE;
 
@@ -55,7 +58,8 @@ public final class Sessions implements Session.Factory {
         tempDir,
         Scratch.in(tempDir),
         idleBytes,
-        new FairPool(2 * limits.queryMemoryBytes()));
+        new FairPool(2 * limits.queryMemoryBytes()),
+        limits.newHeapPool());
   }
 
   /**
@@ -72,7 +76,9 @@ public final class Sessions implements Session.Factory {
       Path tempDir,
       Scratch scratch,
       long idleBytes,
-      FairPool sqlMemory) {
+      FairPool sqlMemory,
+      HeapPool heap) {
+    this.sqlMemory = sqlMemory;
     long memoryBytes = limits.queryMemoryBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
@@ -89,7 +95,7 @@ public final class Sessions implements Session.Factory {
                 SQLITE_FULL,
                 MIB,
                 scratch.memoryShareBytes(),
-                STAGED_BYTES),
+                heap.newChild(STAGED_BYTES, FairShare.TWO_THIRDS)),
             new Allowance.Pool(
                 "a stream's temporary files",
                 SQLITE_FULL,
@@ -97,7 +103,11 @@ public final class Sessions implements Session.Factory {
                 temporaryBytes,
                 4 * temporaryBytes),
             new Allowance.Pool(
-                "answers", SQLITE_NOMEM, 32 << 10, limits.answerBytes(), 5L * limits.answerBytes()),
+                "answers",
+                SQLITE_NOMEM,
+                32 << 10,
+                limits.answerBytes(),
+                heap.newChild(5L * limits.answerBytes(), FairShare.TWO_THIRDS)),
             new ConnectionPool(idleBytes));
   }
 
@@ -161,6 +171,11 @@ public final class Sessions implements Session.Factory {
       change.run();
       shared.connections().borrow(borrowedBytes + extraBytes);
     });
+  }
+
+  @Override
+  public FairPool statementMemory() {
+    return sqlMemory;
   }
 
   @Override

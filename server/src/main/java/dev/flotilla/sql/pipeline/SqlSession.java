@@ -188,6 +188,13 @@ final class SqlSession implements Session {
   }
 
   @Override
+  public long undrawnBytes() {
+    return connection == null
+        ? 0
+        : WRITE_KEY_BYTES * writeKeys().size() + connection.memoryBytes() - connection.drawnBytes();
+  }
+
+  @Override
   public long storedSqlBytes() {
     return storedSql.bytes();
   }

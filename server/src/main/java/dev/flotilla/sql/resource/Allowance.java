@@ -174,6 +174,11 @@ public final class Allowance {
     return grantedBytes;
   }
 
+  /** The use beyond the modest amount. */
+  public long usedOfPool() {
+    return Math.max(0, usedBytes - pool.modestBytes);
+  }
+
   public long usedBytes() {
     return usedBytes;
   }

@@ -292,11 +292,17 @@ public final class Fleet implements AutoCloseable {
             TEMPORARY,
             scratch,
             /* idleBytes= */ 192 << 20,
-            new FairPool(2 * context.limits().queryMemoryBytes()));
+            new FairPool(2 * context.limits().queryMemoryBytes()),
+            context.heap());
     return new Session.Factory() {
       @Override
       public Session open(Backing backing) {
         return sessions.open(factory, backing);
+      }
+
+      @Override
+      public FairPool statementMemory() {
+        return factory.statementMemory();
       }
 
       @Override

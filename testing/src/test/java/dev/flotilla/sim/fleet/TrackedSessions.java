@@ -150,6 +150,11 @@ public final class TrackedSessions implements AutoCloseable {
       }
 
       @Override
+      public long undrawnBytes() {
+        return memoryBytes();
+      }
+
+      @Override
       public long storedSqlBytes() {
         return 0;
       }

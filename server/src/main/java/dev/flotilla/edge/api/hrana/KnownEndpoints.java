@@ -7,10 +7,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The pairs of a URL and a token that an edge has checked. Thread-safe. */
 public final class KnownEndpoints {
-  /** Each takes about 800 bytes. */
   private static final int CAPACITY = 1 << 17;
 
-  private final BytesCache<QueryEndpoint> cache = new BytesCache<>(CAPACITY);
+  /** What an entry with a usual token is weighed as. It takes about 800 bytes. */
+  private static final int ENTRY_BYTES = 1 << 10;
+
+  private final BytesCache<QueryEndpoint> cache =
+      new BytesCache<>(CAPACITY, ENTRY_BYTES, it -> it.access().heapBytes());
 
   /** By the hash of a database's name, that of its latest key. It is only a hint. */
   private final int[] keyHashes = new int[CAPACITY];

@@ -114,7 +114,7 @@ final class ChangesApi {
       @Nullable ContentId after,
       Function<CommitListener, EventStream> format) {
     Access access = asked.access();
-    long heapBytes = asked.request().heapBytes() + filter.heapBytes();
+    long heapBytes = asked.request().heapBytes() + filter.heapBytes() + access.heapBytes();
     Service.Sink open =
         () ->
             subscriptions

@@ -13,6 +13,8 @@ import dev.flotilla.edge.http.Sender;
 import dev.flotilla.edge.http.Service;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.audit.AuditEntry;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -52,10 +54,12 @@ public final class Routes {
 
   private final Callers callers;
   private final Auditor auditor;
+  private final QueryScheduler nodeScheduler;
   private final List<Row> rows = new ArrayList<>();
   private final List<Row> openPages = new ArrayList<>();
 
-  public Routes(Callers callers, Auditor auditor) {
+  public Routes(Callers callers, Auditor auditor, QueryScheduler nodeScheduler) {
+    this.nodeScheduler = nodeScheduler;
     this.callers = callers;
     this.auditor = auditor;
   }
@@ -96,11 +100,28 @@ public final class Routes {
         call -> {
           Supplier<CompletableFuture<Claims.Api>> caller = callers.admitToAccount(call);
           return bytes -> {
+            if (bytes.size() > QueryScheduler.LIGHT_BYTES) {
+              return () ->
+                  caller
+                      .get()
+                      .thenCompose(account ->
+                          runInTurn(
+                              account,
+                              () ->
+                                  action.run(
+                                      account, call, understand(call, bytes, bodyType).get())));
+            }
             Supplier<B> body = understand(call, bytes, bodyType);
             return () ->
                 caller.get().thenCompose(account -> respond(action.run(account, call, body.get())));
           };
         });
+  }
+
+  /** A long body takes milliseconds to read and to check, as a list of tables or of keys does. */
+  private CompletableFuture<Response> runInTurn(
+      Claims.Api account, Supplier<CompletableFuture<?>> action) {
+    return nodeScheduler.inTurn(Tenant.of(account.account()), action).thenCompose(Routes::respond);
   }
 
   private void add(Endpoint endpoint, Handler handler) {
