@@ -3,15 +3,15 @@ import { spawn, type ChildProcess } from "node:child_process";
 import { once } from "node:events";
 import { readFile, writeFile } from "node:fs/promises";
 import type { IncomingMessage, OutgoingHttpHeaders } from "node:http";
-import { request } from "node:https";
-import type { Socket } from "node:net";
+import { createServer, request } from "node:https";
+import type { AddressInfo, Socket } from "node:net";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, describe, it } from "node:test";
 import { fileURLToPath } from "node:url";
 import { Fleet } from "./support/fleet.js";
 import { reservePorts } from "./support/ports.js";
-import { eventually } from "./support/wait.js";
+import { eventually, times } from "./support/wait.js";
 
 const DEPLOY = fileURLToPath(new URL("../../deploy/", import.meta.url));
 const CLIENT_ADDRESS = "127.0.0.77";
@@ -50,14 +50,20 @@ fleet.start("a");
 fleet.start("b");
 await eventually(() => fleet.succeeds("org", "create", "acme"));
 
+const own = join(fleet.dir, "nodes/a/a.node");
+const identity = { cert: await readFile(`${own}.crt`), key: await readFile(`${own}.key`) };
+const pem = join(fleet.root, "public.pem");
+await writeFile(pem, [identity.cert, identity.key]);
+
 /** The shipped file with this test's addresses and paths. The proxy borrows an edge's certificate. */
-async function localCopy(name: string, around = (settings: string) => settings): Promise<string> {
-  const own = join(fleet.dir, "nodes/a/a.node");
-  const pem = join(fleet.root, "public.pem");
-  await writeFile(pem, [await readFile(`${own}.crt`), await readFile(`${own}.key`)]);
+async function localCopy(
+  name: string,
+  [a, b]: number[],
+  around = (settings: string) => settings,
+): Promise<string> {
   const settings = (await readFile(join(DEPLOY, name), "utf8"))
-    .replace("ams-a.example.com:443", `127.0.0.1:${ports.first}`)
-    .replace("ams-b.example.com:443", `127.0.0.1:${ports.first + 3}`)
+    .replace("ams-a.example.com:443", `127.0.0.1:${a}`)
+    .replace("ams-b.example.com:443", `127.0.0.1:${b}`)
     .replace(/(listen|bind) :?443/, `$1 127.0.0.1:${proxyPort}`)
     .replace(/\/etc\/flotilla\/public\.\w+/g, pem)
     .replace("/etc/flotilla/ca.crt", join(fleet.dir, "ca.crt"));
@@ -65,11 +71,12 @@ async function localCopy(name: string, around = (settings: string) => settings):
   return join(fleet.root, name);
 }
 
-async function startNginx(): Promise<ChildProcess> {
+async function startNginx(edges: number[]): Promise<ChildProcess> {
   const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"];
   const paths = folders.map((it) => `${it}_temp_path ${it};`).join(" ");
   const file = await localCopy(
     "nginx.conf",
+    edges,
     (it) =>
       `daemon off; master_process off; pid nginx.pid; events {}
       http { access_log off; ${paths}\n${it} }`,
@@ -77,8 +84,10 @@ async function startNginx(): Promise<ChildProcess> {
   return spawn("nginx", ["-p", fleet.root, "-e", "stderr", "-c", file], { stdio: "inherit" });
 }
 
-async function startHaproxy(): Promise<ChildProcess> {
-  return spawn("haproxy", ["-db", "-f", await localCopy("haproxy.cfg")], { stdio: "inherit" });
+async function startHaproxy(edges: number[]): Promise<ChildProcess> {
+  return spawn("haproxy", ["-db", "-f", await localCopy("haproxy.cfg", edges)], {
+    stdio: "inherit",
+  });
 }
 
 function send(path: string, token: string, body?: object, headers: OutgoingHttpHeaders = {}) {
@@ -113,7 +122,7 @@ for (const [name, start] of [
 
     before(async () => {
       await eventually(() => fleet.succeeds("status"));
-      proxy = await start();
+      proxy = await start(nodes.map((it) => it.http_port));
       await eventually(async () => text(await answer("/ready", "")));
       const databases = "/v1/organizations/acme/databases";
       await text(await answer(databases, adminToken, { name }, { "x-forwarded-for": "10.9.9.9" }));
@@ -178,5 +187,65 @@ for (const [name, start] of [
       }
       fleet.start("b");
     });
+  });
+
+  it(`${name} passes a change on only if no edge has got it`, async (test) => {
+    const got: string[] = [];
+    const edges = await times(2, async () => {
+      const edge = createServer(identity, (asked, reply) => {
+        got.push(`${asked.method} ${asked.url}`);
+        void text(asked).then((body) =>
+          asked.url === "/crash" ? reply.destroy() : reply.end(body),
+        );
+      });
+      await once(edge.listen(0, "127.0.0.1"), "listening");
+      return edge;
+    });
+    const stop = (edge?: (typeof edges)[number]) => edge?.close().closeAllConnections();
+    test.after(() => {
+      edges.forEach(stop);
+    });
+    const change = async (method: string, path: string) => {
+      const sent = request(proxyUrl + path, {
+        ca,
+        agent: false,
+        method,
+        headers: { "content-length": 2 },
+      }).end("{}");
+      const [reply] = (await once(sent, "response").catch(() => [])) as [IncomingMessage?];
+      return reply?.statusCode === 200 && (await text(reply));
+    };
+    /** A new proxy for each, since it passes over an edge that has failed. */
+    const withProxy = async (act: () => Promise<void>) => {
+      const proxy = await start(addresses);
+      try {
+        await eventually(async () => text(await answer("/ready", "")));
+        await act();
+      } finally {
+        proxy.kill("SIGKILL");
+        await once(proxy, "exit");
+      }
+    };
+    const addresses = edges.map((it) => (it.address() as AddressInfo).port);
+    const methods = ["POST", "PUT", "PATCH", "DELETE"];
+
+    for (const method of methods) {
+      await withProxy(async () => {
+        assert.equal(await change(method, "/crash"), false);
+      });
+    }
+    assert.deepEqual(
+      got.filter((it) => it.endsWith("/crash")),
+      methods.map((it) => `${it} /crash`),
+    );
+
+    // The first request, for `/ready`, goes to the first edge, and the next to this one.
+    stop(edges[1]);
+    for (const method of methods) {
+      await withProxy(async () => {
+        assert.equal(await change(method, "/"), "{}");
+        assert.equal(await change(method, "/"), "{}");
+      });
+    }
   });
 }
