@@ -12,3 +12,5 @@
 | Rows are cut at 40,000 characters, with a count of those left out | A whole table would push everything else out of an agent's context. |
 
 The official Java SDK's release 2.2.0 asks for a release candidate of Reactor 3.9.0, so the build names the final release in its place. Only this command loads it.
+
+The SDK's transport for standard input was later [replaced by our own](bugs/mcp-ignores-cancellation.md).

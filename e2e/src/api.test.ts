@@ -25,6 +25,7 @@ import "./api/usage.js";
 import "./api/periods.js";
 import "./api/cli.js";
 import "./api/mcp.js";
+import "./api/mcp-transport.js";
 import "./api/bench.js";
 import "./orms/drizzle.js";
 import "./orms/foreign-keys.js";

@@ -11,16 +11,15 @@ import dev.flotilla.client.Reply;
 import dev.flotilla.runtime.Release;
 import io.modelcontextprotocol.json.jackson2.JacksonMcpJsonMapper;
 import io.modelcontextprotocol.server.McpServer;
-import io.modelcontextprotocol.server.transport.StdioServerTransportProvider;
 import io.modelcontextprotocol.spec.McpSchema;
 import io.modelcontextprotocol.spec.McpSchema.CallToolResult;
-import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.RejectedExecutionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,28 +43,27 @@ public final class McpCommand implements Callable<Integer> {
   @Mixin private Target target;
 
   @Override
-  public Integer call() throws IOException, InterruptedException {
+  public Integer call() throws IOException {
     checkArgument(
         target.hasApiToken(),
         "an agent never gets the admin token; set FLOTILLA_TOKEN to one from `flotilla token api"
             + " create NAME --prefix PREFIX`");
-    AgentTools tools = new AgentTools(target);
-    CountDownLatch ended = new CountDownLatch(1);
-    var transport =
-        new StdioServerTransportProvider(
-            new JacksonMcpJsonMapper(JSON), untilEnd(System.in, ended), System.out);
+    var _ = target.account(); // A wrong URL or token ends the command at once.
+    McpTransport transport = new McpTransport(JSON, System.out);
     var server =
         McpServer.sync(transport)
+            .jsonMapper(new JacksonMcpJsonMapper(JSON))
+            .immediateExecution(true)
             .serverInfo("flotilla", Release.THIS.name())
             .instructions(INSTRUCTIONS)
             .capabilities(McpSchema.ServerCapabilities.builder().tools(false).build())
             .validateToolInputs(true);
     for (McpSchema.Tool tool : describedTools()) {
-      server.toolCall(tool, (_, request) -> run(tools, tool.name(), request.arguments()));
+      server.toolCall(
+          tool, (context, request) -> run(McpCall.of(context), tool.name(), request.arguments()));
     }
-    var running = server.build();
-    ended.await();
-    running.closeGracefully();
+    var _ = server.build();
+    transport.serve(System.in);
     return 0;
   }
 
@@ -76,33 +74,21 @@ public final class McpCommand implements Callable<Integer> {
   }
 
   /** A refusal is the tool's result, so that the agent can read it and try something else. */
-  private static CallToolResult run(
-      AgentTools tools, String name, @Nullable Map<String, Object> arguments) {
+  private CallToolResult run(McpCall call, String name, @Nullable Map<String, Object> arguments) {
     try {
+      AgentTools tools = new AgentTools(target.through(call.http()));
       JsonNode answer = tools.run(name, JSON.valueToTree(arguments == null ? Map.of() : arguments));
       return result(answer.toString(), /* isError= */ false);
     } catch (Reply.FailedException e) {
       return result(Wording.explain(e.reply()), /* isError= */ true);
     } catch (IOException | InterruptedException | IllegalArgumentException e) {
       return result(String.valueOf(e.getMessage()), /* isError= */ true);
+    } catch (CancellationException | RejectedExecutionException _) {
+      return result("the call was cancelled", /* isError= */ true);
     }
   }
 
   private static CallToolResult result(String text, boolean isError) {
     return CallToolResult.builder().addTextContent(text).isError(isError).build();
-  }
-
-  /** The transport does not say when its client has gone. */
-  private static InputStream untilEnd(InputStream input, CountDownLatch ended) {
-    return new FilterInputStream(input) {
-      @Override
-      public int read(byte[] into, int offset, int length) throws IOException {
-        int count = super.read(into, offset, length);
-        if (count < 0) {
-          ended.countDown();
-        }
-        return count;
-      }
-    };
   }
 }

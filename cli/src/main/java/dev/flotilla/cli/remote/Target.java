@@ -94,6 +94,14 @@ public final class Target {
     return edge;
   }
 
+  /** The same edge and organization, through other connections. */
+  public Target through(Http connections) throws IOException {
+    Target same = new Target();
+    same.organization = organization();
+    same.edge = new EdgeClient(connections, edge().url(), TIMEOUT);
+    return same;
+  }
+
   /** Has the next call look for a live edge again. */
   public void leaveEdge() {
     edge = null;
