@@ -47,6 +47,16 @@ describe("a sign-in", () => {
     }
   });
 
+  it("tries each key for a JWT that names none", async () => {
+    const keys = [new ProviderKey(), new ProviderKey()];
+    const jwks = { keys: keys.map((it) => it.jwk) };
+    const key = await appKey(await cluster.newDatabase(ME), { jwks });
+    for (const each of keys) {
+      ok(await signIn(key, each.jwt({}, { kid: undefined })));
+    }
+    assertError(await signIn(key, new ProviderKey().jwt({}, { kid: undefined })), 401);
+  });
+
   it("lasts 15 minutes, or until the JWT expires", async () => {
     const key = await appKey(await cluster.newDatabase(ME));
     const end = async (exp: number) =>

@@ -11,7 +11,6 @@ import org.jose4j.jwt.NumericDate;
 import org.jose4j.jwt.consumer.ErrorCodes;
 import org.jose4j.jwt.consumer.InvalidJwtException;
 import org.jose4j.jwt.consumer.JwtConsumerBuilder;
-import org.jose4j.keys.resolvers.JwksVerificationKeyResolver;
 
 /**
  * An outside provider whose JWTs sign users in. An app key holds it, so nothing is stored.
@@ -55,7 +54,7 @@ public record Issuer(
       JwtClaims verified =
           new JwtConsumerBuilder()
               .setJwsAlgorithmConstraints(ConstraintType.PERMIT, ALGORITHMS)
-              .setVerificationKeyResolver(new JwksVerificationKeyResolver(keys.keys()))
+              .setVerificationKeyResolver(keys::signerOf)
               .setExpectedIssuer(issuer)
               .setExpectedAudience(audience)
               .setRequireSubject()

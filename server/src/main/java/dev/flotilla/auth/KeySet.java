@@ -1,6 +1,8 @@
 package dev.flotilla.auth;
 
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import java.security.Key;
 import java.security.interfaces.RSAPublicKey;
 import java.util.List;
 import java.util.Map;
@@ -8,8 +10,12 @@ import org.jose4j.json.JsonUtil;
 import org.jose4j.jwk.JsonWebKey;
 import org.jose4j.jwk.JsonWebKeySet;
 import org.jose4j.jwk.PublicJsonWebKey;
+import org.jose4j.jwk.VerificationJwkSelector;
 import org.jose4j.jws.JsonWebSignature;
+import org.jose4j.jwx.JsonWebStructure;
+import org.jose4j.keys.resolvers.JwksVerificationKeyResolver;
 import org.jose4j.lang.JoseException;
+import org.jose4j.lang.UnresolvableKeyException;
 import org.jspecify.annotations.Nullable;
 
 /** An outside provider's public keys. */
@@ -17,25 +23,27 @@ public record KeySet(List<JsonWebKey> keys) {
   // With a larger key, a tenant could make each check take tens of milliseconds.
   private static final int MAX_MODULUS_BITS = 8_192;
   private static final int MAX_EXPONENT_BITS = 33;
+  private static final int MAX_TRIED = 8;
 
-  /** Reads a JWKS, and leaves out the keys that cannot be used. Throws if none is left. */
+  /**
+   * Reads a JWKS, and leaves out the keys that cannot be used. A provider that has withdrawn its
+   * last key leaves none.
+   */
   public static KeySet parse(String jwks) {
-    List<JsonWebKey> keys;
     try {
-      keys = new JsonWebKeySet(jwks).getJsonWebKeys().stream().filter(KeySet::isUsable).toList();
+      return new KeySet(
+          new JsonWebKeySet(jwks).getJsonWebKeys().stream().filter(KeySet::isUsable).toList());
     } catch (JoseException | ClassCastException e) {
-      keys = List.of();
+      throw unusable();
     }
-    if (keys.isEmpty()) {
-      throw Code.BAD_REQUEST.because(
-          "the JWKS must have \"keys\" with a public key that can be used");
-    }
-    return new KeySet(keys);
   }
 
   /** The same for a JWKS that an app key is to hold, where anybody can read it. */
   public static KeySet parsePublic(String jwks) {
     KeySet set = parse(jwks);
+    if (set.keys.isEmpty()) {
+      throw unusable();
+    }
     try {
       if (JsonUtil.parseJson(jwks).get("keys") instanceof List<?> all
           && all.stream().anyMatch(KeySet::isSecret)) {
@@ -64,6 +72,25 @@ public record KeySet(List<JsonWebKey> keys) {
   /** Whether the key may be here. A JWT that names none is tried with any. */
   public boolean has(@Nullable String keyId) {
     return keyId == null || keys.stream().anyMatch(key -> keyId.equals(key.getKeyId()));
+  }
+
+  /** The key that has signed a JWT. Of several that fit its header, the first few are tried. */
+  Key signerOf(JsonWebSignature jwt, List<JsonWebStructure> outer) throws UnresolvableKeyException {
+    try {
+      JwksVerificationKeyResolver resolver =
+          new JwksVerificationKeyResolver(
+              new VerificationJwkSelector()
+                  .selectList(jwt, keys).stream().limit(MAX_TRIED).toList());
+      resolver.setDisambiguateWithVerifySignature(true);
+      return resolver.resolveKey(jwt, outer);
+    } catch (JoseException e) {
+      throw new UnresolvableKeyException("no key fits the JWT", e);
+    }
+  }
+
+  private static Failure unusable() {
+    return Code.BAD_REQUEST.because(
+        "the JWKS must have \"keys\" with a public key that can be used");
   }
 
   private static boolean isUsable(JsonWebKey key) {

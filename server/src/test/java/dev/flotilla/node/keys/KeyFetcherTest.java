@@ -129,6 +129,15 @@ class KeyFetcherTest {
     assertThat(lookUps).containsExactly("id.test");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"{\"keys\": []}", "{\"keys\": [{\"kty\": \"oct\", \"k\": \"c2VjcmV0\"}]}"})
+  void aSetWithNoKeyToUseIsAnAnswer(String jwks) {
+    answer(200, jwks);
+
+    assertThat(fetch(named()).keys()).isEmpty();
+  }
+
   @Test
   void aRedirectIsNotFollowed() {
     answer(302, JWKS);
