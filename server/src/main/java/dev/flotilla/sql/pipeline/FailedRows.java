@@ -7,6 +7,7 @@ import com.google.common.collect.Table;
 import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.wire.hrana.Value;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * The rows of a {@link Push} that could not be written. A replica cannot take a change back, so it
@@ -26,11 +27,9 @@ final class FailedRows {
                   .formatted(change.table())));
       return true;
     }
-    if (change.key().isEmpty() || !failure.isAboutValues()) {
-      return false;
-    }
-    failures.row(change.table()).putIfAbsent(change.keyValues(), failure);
-    return true;
+    Optional<Map<String, Value>> key = change.keyValues().filter(_ -> failure.isAboutValues());
+    key.ifPresent(it -> failures.row(change.table()).putIfAbsent(it, failure));
+    return key.isPresent();
   }
 
   /** Only a later drop of the table makes up for it. */
@@ -44,8 +43,8 @@ final class FailedRows {
     }
     if (change.kind() == PushedChange.Kind.DROP_TABLE) {
       failures.row(change.table()).clear();
-    } else if (change.kind() != PushedChange.Kind.UPDATE && !change.key().isEmpty()) {
-      failures.remove(change.table(), change.keyValues());
+    } else if (change.kind() != PushedChange.Kind.UPDATE) {
+      change.keyValues().ifPresent(key -> failures.remove(change.table(), key));
     }
   }
 

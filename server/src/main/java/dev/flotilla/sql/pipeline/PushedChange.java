@@ -12,10 +12,9 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 
 /**
  * One step of a {@link Push}, as far as it has a form that the client writes. Names are in lower
@@ -63,13 +62,7 @@ record PushedChange(
       case "ALTER" -> alteration(tokens);
       case "DROP" ->
           tokens.skip("TABLE") ? of(Kind.DROP_TABLE, tokens.nextName()) : of(Kind.DROP, "");
-      case "INSERT" ->
-          new PushedChange(
-              Kind.INSERT,
-              nameAfter("INTO", tokens),
-              listedColumns(tokens),
-              overwrittenKey(tokens),
-              arguments);
+      case "INSERT" -> insertion(tokens, arguments);
       case "DELETE" ->
           new PushedChange(
               Kind.DELETE, nameAfter("FROM", tokens), List.of(), keyIn(tokens), arguments);
@@ -99,11 +92,17 @@ record PushedChange(
         : columns.equals(List.of("where")) && key.equals(List.of("rowid"));
   }
 
-  /** The values by which it finds its row. */
-  Map<String, Value> keyValues() {
-    return kind == Kind.INSERT
-        ? Maps.filterKeys(valuesOf(columns, 0), key::contains)
-        : valuesOf(key, Math.max(0, arguments.size() - key.size()));
+  /** The values by which it finds its row, unless they do not tell that row from all others. */
+  Optional<Map<String, Value>> keyValues() {
+    Map<String, Value> values =
+        kind == Kind.INSERT
+            ? Maps.filterKeys(valuesOf(columns, 0), key::contains)
+            : valuesOf(key, Math.max(0, arguments.size() - key.size()));
+    boolean isWhole =
+        !key.isEmpty()
+            && values.size() == key.size()
+            && values.values().stream().noneMatch(Value::hasNull);
+    return isWhole ? Optional.of(values) : Optional.empty();
   }
 
   private Map<String, Value> valuesOf(List<String> names, int first) {
@@ -146,15 +145,27 @@ record PushedChange(
     return names;
   }
 
-  /** The client's own upsert sets every column, the key too. One that an app wrote need not. */
-  private static List<String> overwrittenKey(SqlTokens tokens) {
+  /**
+   * The client's own upsert sets every column in order, the key too. One that an app wrote need
+   * not. Version 0.4.4 names the columns only there.
+   */
+  private static PushedChange insertion(SqlTokens tokens, List<Value> arguments) {
+    String table = nameAfter("INTO", tokens);
+    List<String> columns = listedColumns(tokens);
     skipPast("CONFLICT", tokens);
     List<String> key = listedColumns(tokens);
-    Set<String> later = new HashSet<>();
+    List<String> set = new ArrayList<>();
     while (!tokens.isAt("")) {
-      later.add(tokens.nextName());
+      if (tokens.nextName().equals("excluded") && tokens.skip(".")) {
+        set.add(tokens.nextName());
+      }
     }
-    return later.containsAll(key) ? key : List.of();
+    return new PushedChange(
+        Kind.INSERT,
+        table,
+        columns.isEmpty() && set.size() == arguments.size() ? set : columns,
+        set.containsAll(key) ? key : List.of(),
+        arguments);
   }
 
   private static List<String> keyIn(SqlTokens tokens) {

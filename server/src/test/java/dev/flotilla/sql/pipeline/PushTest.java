@@ -164,6 +164,24 @@ final class PushTest extends SessionFixture {
   }
 
   @Test
+  void butNoOtherRowMakesUpForIt() {
+    Client reader =
+        connect(
+            "CREATE TABLE t (name UNIQUE, id TEXT PRIMARY KEY); INSERT INTO t VALUES ('a', 'x')");
+    String upsert = " ON CONFLICT(id) DO UPDATE SET name = excluded.name,id = excluded.id";
+    String unlisted = "INSERT INTO t VALUES (?,?)" + upsert;
+    assertRefused("UNIQUE", stmt(unlisted, "a", "y"), stmt(unlisted, "b", "z"));
+    String inParts =
+        "INSERT INTO t VALUES (?, 'id' || ?) ON CONFLICT(id) DO UPDATE SET id = excluded.id";
+    assertRefused("UNIQUE", stmt(inParts, "a", "y"), stmt(inParts, "b", "z"));
+    String listed = "INSERT INTO t (name, id) VALUES (?,?)" + upsert;
+    assertRefused("UNIQUE", stmt(listed, "a", null), stmt(listed, "b", null));
+
+    assertApplied(stmt(unlisted, "a", "y"), stmt(unlisted, "b", "y"));
+    assertThat(reader.query("SELECT group_concat(name || id) FROM t")).isEqualTo("ax,by");
+  }
+
+  @Test
   void whatAnEarlierTryHasAppliedIsNotAppliedAgain() {
     Client reader = connect(SCHEMA);
     Stmt.Builder row = stmt("INSERT INTO \"log\"(\"id\") VALUES (?)", 1);
