@@ -278,7 +278,8 @@ final class Restore {
         .thenCompose(now -> {
           checkedRecord();
           writer.stamp(after(head, now.latestMillis()), now.earliestMillis());
-          return propose(writer.end(0).asRestoreOf(request.getContent().getJobsList()));
+          CommitEntry last = writer.end(0).asRestoreOf(request.getContent().getJobsList());
+          return leader.objects().writeAsStandIn(sequence, propose(last));
         })
         // A delete that came first has made the log leave the commit out.
         .thenRun(() -> leader.state().records.require(request.getRoute()));

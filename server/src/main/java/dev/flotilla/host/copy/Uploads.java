@@ -145,9 +145,10 @@ public final class Uploads implements LeaderFeature {
     tab.add(part.getPages().size());
     upload.partsUnderWay++;
     upload.isOver = pages == upload.file.pagesLeft();
-    return upload
-        .file
-        .append(pages, CompletableFuture.completedFuture(part.getPages()))
+    return leader
+        .objects()
+        .writeAsStandIn(
+            sequence, upload.file.append(pages, CompletableFuture.completedFuture(part.getPages())))
         .whenComplete((_, thrown) -> {
           tab.clear();
           upload.partsUnderWay--;

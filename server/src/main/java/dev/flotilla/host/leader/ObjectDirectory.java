@@ -1,6 +1,7 @@
 package dev.flotilla.host.leader;
 
 import static dev.flotilla.host.state.ObjectRecords.sequenceOf;
+import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.state.ShardState;
@@ -21,10 +22,10 @@ import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import java.time.Duration;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -49,7 +50,9 @@ public final class ObjectDirectory implements LeaderFeature {
 
   // By the sequence number of the create.
   private final LongObjectMap<DatabaseObject> awake = new LongObjectHashMap<>();
-  private final Set<Long> standIns = new HashSet<>();
+
+  /** The databases that have a stand-in, each with the end of what that has been let write. */
+  private final Map<Long, CompletableFuture<?>> standIns = new HashMap<>();
 
   public ObjectDirectory(
       Loop loop, RoutingClient routing, Shard shard, ShardState state, Waker waker) {
@@ -102,7 +105,26 @@ public final class ObjectDirectory implements LeaderFeature {
   public boolean tryToStandIn(long sequence) {
     // Its edges send again what has changed nothing, and that waits or is refused like any other.
     awake(sequence).ifPresent(object -> object.stop(Code.FENCED.because(HAS_STAND_IN)));
-    return !awake.containsKey(sequence) && standIns.add(sequence);
+    return !awake.containsKey(sequence)
+        && standIns.putIfAbsent(sequence, completedFuture(null)) == null;
+  }
+
+  /**
+   * A stand-in passes each write through here once the database's rules have allowed it, so that a
+   * change of those rules is not acknowledged before the write has ended.
+   */
+  public <T> CompletableFuture<T> writeAsStandIn(long sequence, CompletableFuture<T> write) {
+    standIns.computeIfPresent(
+        sequence, (_, earlier) -> earlier.thenCompose(_ -> write.handle((_, _) -> true)));
+    return write;
+  }
+
+  /** Completes once nothing can commit that the database's earlier rules allowed. */
+  public CompletableFuture<?> enforceRules(long sequence) {
+    DatabaseObject object = awake.get(sequence);
+    return object != null
+        ? object.ruleChanges().enforce()
+        : standIns.getOrDefault(sequence, completedFuture(null));
   }
 
   public void endStandIn(long sequence) {
@@ -110,7 +132,7 @@ public final class ObjectDirectory implements LeaderFeature {
   }
 
   public boolean hasStandIn(long sequence) {
-    return !standIns.isEmpty() && standIns.contains(sequence);
+    return !standIns.isEmpty() && standIns.containsKey(sequence);
   }
 
   boolean isQuiet(long sequence) {

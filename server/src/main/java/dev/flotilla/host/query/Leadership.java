@@ -1,7 +1,5 @@
 package dev.flotilla.host.query;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Empty;
 import dev.flotilla.fleet.NodeContext;
@@ -277,12 +275,10 @@ public final class Leadership {
     hot.onRead(database.getRoute(), edge, isBacklogged);
   }
 
-  /** A database that sleeps, or has left, has nothing under way here. */
   private CompletableFuture<Empty> enforce(Route route) {
     return leader
-        .awake(route.getSequence())
-        .map(object -> object.ruleChanges().enforce())
-        .orElseGet(() -> completedFuture(null))
+        .objects()
+        .enforceRules(route.getSequence())
         .thenCompose(_ -> leader.confirmLeadership())
         .thenRun(leader::checkLeading)
         .thenApply(_ -> Empty.getDefaultInstance());
