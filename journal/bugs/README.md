@@ -12,6 +12,13 @@ Some of the files share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [nginx sent a DELETE twice, and the second deleted a newer database](nginx-repeats-delete.md) | A database is there until a delete is sent | fixed | "passes a change on only if no edge has got it" in `e2e/src/proxies.test.ts` | A `DELETE` or a `PUT` gets 502 if its edge fails under it. |
+| [A restore that was cancelled through `flotilla mcp` replaced later writes](mcp-ignores-cancellation.md) | A restore that you gave up on never replaces a later write | fixed | `e2e/src/api/mcp-transport.ts` | Each call opens its own connection. |
+| [A provider's withdrawn last key went on signing users in](last-key-withdrawn.md) | A withdrawn key stops working within 10 minutes | fixed | `KeyFetcherTest.aSetWithNoKeyToUseIsAnAnswer`, and "tries each key" in `e2e/src/end-users/sign-in.ts` | none |
+| [`require` refused a call for a row that its statement did not give](require-before-sort.md) | It is checked for each row that its statement gives | fixed | `RequireTest` | A failed `require` reads its program once. |
+| [A push succeeded, and dropped the row that broke a constraint](push-drops-refused-row.md) | If a row breaks a constraint, `push()` throws and the server keeps nothing | fixed | `PushTest.butNoOtherRowMakesUpForIt` | A refused row whose key is NULL cannot be made up for by a later change. |
+| [An upload or a restore committed after a block or a rotation had been acknowledged](stand-in-commits-after-block.md) | A change holds by the time of its answer | fixed | `StandInRulesTest` | The change waits for one more round of the log if it meets such a write. |
+| [The smaller findings of the builders' test](builders-smaller-findings.md) | Several | fixed | "is copied once by such a branch" and "gets the command line's numbers" in `e2e/src/end-users/calls.ts` | none |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

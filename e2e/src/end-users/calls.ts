@@ -136,6 +136,13 @@ describe("a stored operation", () => {
     assert.deepEqual(await owner.column(LOGGED), [1]);
   });
 
+  it("says how to write a requirement that SQLite checks before it picks the row", async () => {
+    const check =
+      "SELECT require(value = 2, 'no') FROM json_each('[1, 2]') ORDER BY -value LIMIT 1";
+    const { ann } = await todos(stored("check", "anyone", check));
+    assertError(await invoke(ann, "check"), 400, /pick the row inside the condition/);
+  });
+
   it("is refused before anything runs if it is malformed", async () => {
     const write = "INSERT INTO log VALUES ($uid)";
     const definitions = [
@@ -237,6 +244,24 @@ describe("a stored operation", () => {
     assert.deepEqual(await rows(await user(bare, "ann"), "get", { id: 1 }), []);
   });
 
+  it("is copied once by such a branch beside a trigger of its table's name, and never left out", async () => {
+    const bare = ({ account, name }: Database) =>
+      account.call("/databases", {
+        body: { name: "bare", seed: { type: "database", name, schema_only: true } },
+      });
+    const owner = await cluster.newDatabase(`CREATE TABLE libsql_operations (name, who, steps);
+      INSERT INTO libsql_operations VALUES ('one', 'anyone', '["SELECT 1"]');
+      CREATE TRIGGER libsql_operations AFTER DELETE ON libsql_operations BEGIN SELECT 1; END`);
+    ok(await bare(owner));
+    const env = { FLOTILLA_URL: cluster.edge(0), FLOTILLA_TOKEN: owner.account.token };
+    const names = await run(["shell", "bare", "SELECT name FROM libsql_operations"], { env });
+    assert.match(names.stdout, /-\none\n$/);
+
+    const view =
+      "CREATE TABLE mine (name, who, steps); CREATE VIEW libsql_operations AS SELECT * FROM mine";
+    assertError(await bare(await cluster.newDatabase(view)), 400, /is a view/);
+  });
+
   it("is held to its token's terms", async () => {
     const { owner, ann } = await todos();
     const reader = await mint(
@@ -292,5 +317,15 @@ describe("a stored operation", () => {
       env,
     });
     assert.equal(called.stdout, "title\nmilk\n", called.stderr);
+  });
+
+  it("gets the command line's numbers as they were typed", async () => {
+    const { owner, ann } = await todos(
+      stored("kind", "anyone", "SELECT typeof(:a) || typeof(:b) AS kinds"),
+    );
+    const env = { FLOTILLA_URL: cluster.edge(0), FLOTILLA_TOKEN: owner.account.token };
+    const json = '{"a": 1e999, "b": 100.0}';
+    const called = await run(["app", "call", owner.name, "kind", json, "--as", ann.token], { env });
+    assert.equal(called.stdout, "kinds\nrealreal\n", called.stderr);
   });
 });

@@ -16,11 +16,15 @@ public final class OperationFailure extends RuntimeException {
     boolean isUnmet =
         error.getCode().equals("SQLITE_ERROR")
             && error.getMessage().startsWith(StoredOperations.UNMET);
+    String remedy =
+        error.getMessage().equals(StoredOperations.MISPLACED)
+            ? ": " + StoredOperations.MISPLACED
+            : "";
     this.code = isUnmet ? "REQUIREMENT_FAILED" : error.getCode();
     this.reason =
         isUnmet
             ? error.getMessage().substring(StoredOperations.UNMET.length())
-            : "the operation failed with " + code + ", and changed nothing";
+            : "the operation failed with " + code + ", and changed nothing" + remedy;
   }
 
   public String code() {

@@ -35,7 +35,7 @@ final class SchemaCopy {
    */
   private static final String DEFINITIONS =
       """
-      SELECT s.name, s.sql, t.type IS 'shadow' FROM main.sqlite_schema s
+      SELECT s.name, s.sql, t.type IS 'shadow', s.type FROM main.sqlite_schema s
       LEFT JOIN temp.pragma_table_list t ON s.type = 'table' AND t.schema = 'main' AND t.name = s.name
       WHERE s.sql NOTNULL AND s.name NOT LIKE 'sqlite\\_%' ESCAPE '\\'
       ORDER BY CASE coalesce(t.type, s.type)
@@ -82,8 +82,8 @@ final class SchemaCopy {
       String sql = firstStatement(definition.get(1));
       if (definition.get(2).equals("0")) {
         to.execute(sql);
-        if (Ascii.equalsIgnoreCase(name, StoredOperations.TABLE) && has(name)) {
-          copyRows(name, "true");
+        if (Ascii.equalsIgnoreCase(name, StoredOperations.TABLE)) {
+          copyOperations(name, definition.get(3));
         }
       } else if (!has(name)) {
         to.executeUnchecked(sql);
@@ -92,6 +92,18 @@ final class SchemaCopy {
       }
     }
     to.execute("COMMIT");
+  }
+
+  /** Call it before there are triggers. A view's rows may be any table's, and so stay behind. */
+  private void copyOperations(String name, String type) {
+    if (type.equals("table")) {
+      copyRows(name, "true");
+    } else if (type.equals("view")) {
+      throw Code.BAD_REQUEST.because(
+          "the source's stored operations cannot be copied, since "
+              + name
+              + " is a view and not a table");
+    }
   }
 
   /** SQLite loads only the first statement of a definition, and so nothing after it runs here. */

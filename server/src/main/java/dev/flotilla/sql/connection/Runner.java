@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.sql.resource.NeedsWorker;
 import dev.flotilla.sql.resource.SqlFailure;
+import dev.flotilla.sql.sandbox.StoredOperations;
 import dev.flotilla.sql.sandbox.TableNames;
 import dev.flotilla.sql.sandbox.Traits.Kind;
 import dev.flotilla.sql.sandbox.TransactionTally;
@@ -292,7 +293,7 @@ public final class Runner {
       if (prepared.kind() == Kind.COMMIT && !terms.isUpkeep()) {
         file.onCommitting();
       }
-      finished = execution.advance(terms, sandbox.guard().mayRecurseInTriggers());
+      finished = execute(prepared, terms);
     } catch (SqliteException e) {
       if (e.getCause() != null) {
         freshness.onCutShort();
@@ -328,6 +329,15 @@ public final class Runner {
       throw refusal;
     }
     return finished;
+  }
+
+  private boolean execute(Prepared prepared, PipelineTerms terms) {
+    try {
+      return execution.advance(terms, sandbox.guard().mayRecurseInTriggers());
+    } catch (SqliteException e) {
+      StoredOperations.checkPlace(e, prepared.statement());
+      throw e;
+    }
   }
 
   /** SQLite does not count the rows of a trigger's statement that stopped halfway. */
