@@ -19,6 +19,7 @@ Some of the files share a cause.
 | [A push succeeded, and dropped the row that broke a constraint](push-drops-refused-row.md) | If a row breaks a constraint, `push()` throws and the server keeps nothing | fixed | `PushTest.butNoOtherRowMakesUpForIt` | A refused row whose key is NULL cannot be made up for by a later change. |
 | [An upload or a restore committed after a block or a rotation had been acknowledged](stand-in-commits-after-block.md) | A change holds by the time of its answer | fixed | `StandInRulesTest` | The change waits for one more round of the log if it meets such a write. |
 | [The smaller findings of the builders' test](builders-smaller-findings.md) | Several | fixed | "is copied once by such a branch" and "gets the command line's numbers" in `e2e/src/end-users/calls.ts` | none |
+| [On Kubernetes, a retired signing key went on working](chart-retired-key-works-on.md) | A retired key ends its tokens | fixed | "a signing key that is retired in the admin pod stops working" in `e2e/src/kubernetes/chart.ts` | The admin pod can read the Secret that has the certificate authority's key. |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

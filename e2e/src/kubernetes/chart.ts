@@ -182,6 +182,27 @@ it("keeps the marks' claims out of backups", async () => {
   assert.equal(excluded, await claims("flotilla-volume=mark"));
 });
 
+it("a signing key that is retired in the admin pod stops working", async () => {
+  assert.ok(!hasFailed, "an earlier step failed");
+  await writes?.stop();
+  const key = (...args: string[]) => flotilla("token", "key", ...args);
+  const listed = async (use: string) => new RegExp(`(\\w+) +${use}`).exec(await key("list"))?.[1];
+  const list = (token: string) => service.call("/v1/organizations/acme/databases", token);
+  const [old, token] = [await listed("signs"), (await flotilla("token", "api")).trim()];
+  await list(token);
+
+  await key("add");
+  await key("promote", (await listed("is accepted")) ?? "");
+  await key("retire", old ?? "", "--yes");
+  await upgrade();
+
+  for (let i = 0; i < 10; i++) {
+    await assert.rejects(list(token), /401|UNAUTHORIZED/);
+  }
+  await list((await flotilla("token", "api")).trim());
+  await assert.rejects(flotilla("fleet", "apply", "/tmp/fleet/fleet.json"), /helm upgrade/);
+});
+
 it("the status names a node that runs in two pods", async () => {
   assert.ok(!hasFailed, "an earlier step failed");
   await writes?.stop();

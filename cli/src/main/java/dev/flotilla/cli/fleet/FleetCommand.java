@@ -46,6 +46,7 @@ public final class FleetCommand {
               description = "Where to write. Keep it safe: it holds every secret.")
           Path dir)
       throws IOException {
+    AdminPod.refuse();
     FleetFolder folder = new FleetFolder(dir);
     FleetFile earlier = folder.read();
     FleetFile fleet = FleetFolder.revise(earlier, topology);
@@ -80,6 +81,7 @@ public final class FleetCommand {
               description = "A new folder, for the new fleet.")
           Path dir)
       throws IOException {
+    AdminPod.refuse();
     announce(new FleetFolder(dir).restore(topology, from), dir);
     System.out.printf(
         "And then: SSL_CERT_FILE=%s/ca.crt flotilla shard restore --accept-data-loss --dir %1$s%n",
@@ -113,6 +115,7 @@ public final class FleetCommand {
           Path topology,
       @Mixin Target target)
       throws IOException, InterruptedException {
+    AdminPod.refuse();
     FleetFolder folder = new FleetFolder(target.dir());
     FleetFile earlier = folder.read();
     checkArgument(earlier != null, "%s holds no fleet; make one with `fleet init`", folder.dir());
