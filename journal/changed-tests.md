@@ -545,10 +545,13 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame` | It updates a row, where it inserted one. | The rigs now start at level 6, where a second run that is shown another row id gets 409. |
 | The tests of what a fleet at level 5 refuses | They are deleted with their gates. | No node of this release runs at that level. |
 
-## One rule for foreign keys
+## The clients of 0.7.0
 
 | Test | Change |
 |---|---|
 | `flotilla check`'s lingering streams, and "keep their PRAGMAs" in `e2e/src/api/streams.ts` | They open their streams with a token that has the keys off, since the `PRAGMA` is now refused. The checker goes on under the ordinary token, so a replaced stream still shows. |
 | The outside script `record-keyed-write-ends-stream` | `e2e/src/keyed-streams.test.ts` replaces it, with the same 48 streams, five kills and repeat. It opens them in that way, and also checks the setting and the count of rows. |
 | `e2e/src/orms/foreign-keys.ts`, `sync.test.ts`, `libsql-proxy.test.ts` | Four flows went from working to refused, as the changelog says: Go's pinged connection, the serverless driver's lone `PRAGMA`, a dump beside other tables, and `migrate()` behind an unknown proxy. |
+| `e2e/known/pull-loses-unsent-change.mjs` | It rebuilds the table in several commits, since its `DROP COLUMN` is now refused. It has the same three cases. |
+| `MisledClientsTest.anInsertThatAddsNoRowCountsAsItsFirst` | It demanded the 0 that its neighbour called a bug. One test now demands the refusal. |
+| "for pushed pages" in `e2e/src/sync.test.ts` | An offline replica can no longer write, so the test demands that error, and sends the push itself. |

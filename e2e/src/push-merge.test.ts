@@ -183,6 +183,27 @@ for (const [rule, cases] of Object.entries(RULES)) {
   });
 }
 
+it("no column is dropped under a replica's unsent change", async () => {
+  const database = await cluster.newDatabase(SETUP);
+  await configure(database, { accept_pushes: true });
+  const replica = await openReplica(database);
+  await replica.exec("UPDATE notes SET edits = 5");
+  await assert.rejects(database.column("ALTER TABLE notes DROP body"), /accept_pushes/);
+  await database.column("ALTER TABLE notes ADD title");
+  await replica.pull();
+  await replica.push();
+  assert.deepEqual(await database.column("SELECT body || edits FROM notes"), ["a5"]);
+});
+
+it("a push is refused if the replica has dropped a column that it had written", async () => {
+  const database = await cluster.newDatabase(SETUP);
+  await configure(database, { accept_pushes: true });
+  const replica = await openReplica(database);
+  await replica.exec("UPDATE notes SET body = 'mine'; ALTER TABLE notes DROP body");
+  await assert.rejects(replica.push(), /before it dropped the column body/);
+  assert.deepEqual(await database.column("SELECT body || edits FROM notes"), ["a0"]);
+});
+
 it("the next database of a name refuses what was pushed to the last", async () => {
   const first = await cluster.newDatabase(SETUP);
   await configure(first, { accept_pushes: true });

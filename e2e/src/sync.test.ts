@@ -9,6 +9,7 @@ import { describe, it } from "node:test";
 import { Worker } from "node:worker_threads";
 import type { Database } from "./support/account.js";
 import { Cluster } from "./support/cluster.js";
+import { run } from "./support/command.js";
 import { assertError, call, ok } from "./support/http.js";
 import { lossyProxy } from "./support/lossy-proxy.js";
 import { configure, minted, moveElsewhere, readerOf, restorePoint } from "./support/reshape.js";
@@ -193,6 +194,18 @@ describe("a libSQL replica's writes", () => {
     assert.deepEqual(await database.column("SELECT note FROM tags"), []);
   });
 
+  it("have them on again after a migration whose COMMIT was refused", async () => {
+    const database = await cluster.newDatabase(FAMILY);
+    await configure(database, { size_limit: "100kb" });
+    const client = await open(database.url(), database.token);
+    await assert.rejects(
+      client.migrate([add("b"), "UPDATE notes SET body = zeroblob(200000)"]),
+      /size_limit/,
+    );
+    await client.execute("DELETE FROM notes");
+    assert.deepEqual(await database.column("SELECT note FROM tags"), []);
+  });
+
   it("need a token for that behind an unknown proxy", async (test) => {
     const database = await cluster.newDatabase(FAMILY);
     const url = await lossyProxy(test, database.url(), []);
@@ -206,6 +219,30 @@ describe("a libSQL replica's writes", () => {
     assert.deepEqual(await database.column("SELECT note FROM tags"), [1]);
     await client.execute("DELETE FROM notes");
     assert.deepEqual(await database.column("SELECT note FROM tags"), []);
+  });
+
+  it("never stay in the replica, whose file still imports", async () => {
+    const database = await cluster.newDatabase(SETUP);
+    const path = await newReplicaPath();
+    const client = createClient({
+      url: `file:${path}`,
+      syncUrl: database.url(),
+      authToken: database.token,
+    });
+    for (const theirs of ["b", "c"]) {
+      const script = `PRAGMA journal_mode = WAL; ${add("x")}`;
+      await assert.rejects(client.executeMultiple(script), /readonly/);
+      await database.column(add(theirs));
+      await client.sync();
+    }
+    await client.execute("PRAGMA journal_mode = WAL");
+    await client.execute(add("d"));
+
+    const env = { FLOTILLA_URL: cluster.edge(0), FLOTILLA_TOKEN: database.account.token };
+    const { status, stderr } = await run(["db", "import", "copy", path], { env });
+    assert.equal(status, 0, stderr);
+    const { stdout } = await run(["shell", "copy", `${add("e")}; ${BODIES}`], { env });
+    assert.match(stdout, /a\nb\nc\nd\ne\n$/);
   });
 
   it("go on after a lost answer, and never split a transaction", async (test) => {
@@ -395,8 +432,9 @@ describe("sync", () => {
       authToken: token,
       offline: true,
     });
-    await offline.execute(add("b"));
-    await assert.rejects(async () => offline.sync(), /cannot push pages/);
+    await assert.rejects(offline.execute(add("b")), { code: "SQLITE_READONLY" });
+    const pushed = await call(`${database.url()}sync/1/1/2`, { method: "POST", token });
+    assertError(pushed, 403, /cannot push pages/);
     assert.deepEqual(await database.column(BODIES), ["a"]);
     for (const path of ["export/0", "sync/1/x/2", "sync/1/5/5"]) {
       assertError(await call(database.url() + path, { token }), 400, /frames/);

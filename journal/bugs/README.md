@@ -18,6 +18,15 @@ Some of the files share a cause.
 | [`require` refused a call for a row that its statement did not give](require-before-sort.md) | It is checked for each row that its statement gives | fixed | `RequireTest` | A failed `require` reads its program once. |
 | [A push succeeded, and dropped the row that broke a constraint](push-drops-refused-row.md) | If a row breaks a constraint, `push()` throws and the server keeps nothing | fixed | `PushTest.butNoOtherRowMakesUpForIt` | A refused row whose key is NULL cannot be made up for by a later change. |
 | [An upload or a restore committed after a block or a rotation had been acknowledged](stand-in-commits-after-block.md) | A change holds by the time of its answer | fixed | `StandInRulesTest` | The change waits for one more round of the log if it meets such a write. |
+| [A long number that D1 had stored as text is not found after an import](d1-long-numbers-as-text.md) | queries stay as they are | a difference that the manual now lists | "finds a long number" in `e2e/src/d1/binding.ts` | none |
+| [A DROP committed what a child's trigger did to a full-text table](drop-commits-unseen-full-text.md) | D41 | fixed | `DroppedParentsTest.soDoesOneThatKeepsItsChangesInMemory` | none |
+| [A push overwrites another replica's new row of the same id](push-overwrites-new-row.md) | acknowledged writes survive | open, and only with `accept_pushes` | `e2e/known/push-overwrites-new-row.mjs`, expected to fail | none |
+| [A push put a dropped column's value into the next column](push-shifts-dropped-column.md) | a push runs as the rules of a merge say | fixed | `PushTest.noValueArrivesUnderTheNameOfAColumnThatADropHasMoved` and `e2e/src/push-merge.test.ts` | such a push is refused, and holds up the replica's later changes |
+| [A pull lost unsent changes after the server had dropped a column](pull-after-dropped-column.md) | unsent changes survive a pull | partly fixed | `KeptColumnsTest` and `e2e/src/push-merge.test.ts`. For what is left, `e2e/known/pull-loses-unsent-change.mjs`, expected to fail | no column can be dropped or moved while a database accepts pushes |
+| [A libSQL replica keeps PRAGMA FOREIGN_KEYS=OFF to itself](replica-keeps-pragma.md) | P1 | open; only the client can mend it | `e2e/known/replica-keeps-pragma.mjs`, expected to fail | none |
+| [A libSQL replica's prepared SELECT misses its transaction's writes](replica-reads-outside-transaction.md) | D3 | open; only the client can mend it | `e2e/known/replica-reads-outside-transaction.mjs`, expected to fail | none |
+| [A transaction of the native libsql client committed in part](clients7-native-transaction-splits.md) | D3 | fixed | "keeps a transaction whole" and its neighbours in `e2e/src/api/native-libsql.ts` | one more call between nodes for each of that client's transactions, to close its stream. Below level 7, or with no URL to give, such a transaction is refused |
+| [A libSQL replica kept a successful write to itself, and never synced again](clients7-replica-keeps-write-local.md) | acknowledged writes survive | fixed, from level 7 | "never stay in the replica" in `e2e/src/sync.test.ts`, and two tests of the mark in `SyncPlansTest` | each existing replica fetches one more page, and no program can write to a replica's file |
 | [The smaller findings of the builders' test](builders-smaller-findings.md) | Several | fixed | "is copied once by such a branch" and "gets the command line's numbers" in `e2e/src/end-users/calls.ts` | none |
 | [On Kubernetes, a retired signing key went on working](chart-retired-key-works-on.md) | A retired key ends its tokens | fixed | "a signing key that is retired in the admin pod stops working" in `e2e/src/kubernetes/chart.ts` | The admin pod can read the Secret that has the certificate authority's key. |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |

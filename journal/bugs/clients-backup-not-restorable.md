@@ -27,4 +27,5 @@ That costs an `integrity_check` of each table with a unique index. The test is `
 
 **With no room.** An edge that cannot keep a copy fetches pages as SQLite reads them, and skipped that check. It now makes it if the database fits in its 8 MiB of fetched pages (`ScarceEdgeTest`, which failed before).
 
-**Left.** For a larger one, each search of an index could cost a round trip, so the check is skipped (`alsoOfALargeDatabase`, expected to fail). Such a dump can also still time out. Nothing was tried for that.
+**A larger one.** There each search of an index could cost a round trip, so 0.6.0 skipped the check. It now scans each table and sorts its keys in memory (`alsoOfALargeDatabase`, which failed before, and `thatCheckFetchesNoPageForEachRow`).
+Such a dump can run out of memory for that, and can still time out.

@@ -22,5 +22,5 @@ The function is now ours, and fails only when it would really give 0 to that cli
 An `INSERT` that changed nothing now ends the doubt (`anInsertThatAddsNoRowCountsAsItsFirst`, which failed before). A baton does not carry that, so the two must share a request or a transaction.
 At first any `INSERT` counted, and a tester stored a lost rowid as 0 after an upsert of a counter. That can still follow an ignored `INSERT`, where a program could not rely on the rowid anyway.
 
-**Left.** A connection that never had a rowid and one that has lost it send the same request, with no baton. The first must get 0, and the third fix showed that refusing it breaks programs of 0.4.0.
-So the second gets 0 too (`aForgottenRowidIsNotGivenAsZeroAfterAnIgnoredInsert`, expected to fail).
+**Fifth fix.** A connection that never had a rowid and one that has lost it send the same request, with no baton, so 0.6.0 gave both 0 after an ignored `INSERT`. A refusal is better than a wrong answer, so 0.7.0 takes the fourth fix back.
+A program that reads 0 there on a new connection now fails (`aForgottenRowidIsNotGivenAsZeroAfterAnInsertThatAddsNoRow`, which was expected to fail).

@@ -3,8 +3,10 @@ import Libsql from "libsql";
 import assert from "node:assert/strict";
 import { join } from "node:path";
 import { describe, it } from "node:test";
+import type { Database } from "../support/account.js";
 import { ok } from "../support/http.js";
 import { lossyProxy } from "../support/lossy-proxy.js";
+import { minted } from "../support/reshape.js";
 import { cluster } from "./cluster.js";
 
 const FAMILY = `
@@ -34,6 +36,21 @@ const WAYS: Record<string, (client: Libsql.Database, setting: string) => unknown
   "a script that fails": (client, setting) => {
     const script = `PRAGMA ${setting}; SELECT absent; PRAGMA foreign_keys = OFF`;
     assert.throws(() => client.exec(script), /no such column/);
+  },
+};
+
+const INSERT = "INSERT INTO notes VALUES (?)";
+
+/** Each begins a transaction in which the client closes its stream, and gives a way to insert. */
+const UNSEEN: Record<string, (client: Libsql.Database) => (n: number) => unknown> = {
+  "that a query has begun": (client) => {
+    client.prepare("BEGIN").all();
+    return (n) => client.prepare(INSERT).run(n);
+  },
+  "whose statement was prepared before it": (client) => {
+    const insert = client.prepare(INSERT);
+    client.exec("BEGIN");
+    return (n) => insert.run(n);
   },
 };
 
@@ -97,6 +114,67 @@ describe("the libsql package", () => {
     assert.deepEqual(await database.column("SELECT count(*) FROM t"), [0]);
     await replica.execute(`${write} || ''`);
     assert.deepEqual(await database.column("SELECT v FROM t"), [Infinity]);
+  });
+
+  for (const [way, begin] of Object.entries(UNSEEN)) {
+    const NOTES = "CREATE TABLE notes (n UNIQUE); INSERT INTO notes VALUES (0)";
+    const notesIn = (database: Database) => database.column("SELECT n FROM notes ORDER BY n");
+
+    for (const query of ["", "?foreign_keys=off"]) {
+      it(`keeps a transaction whole ${way}, with the token "${query}"`, async () => {
+        const database = await cluster.newDatabase(NOTES);
+        const client = open(database.url(), (await minted(database, query)).token);
+        for (const end of ["ROLLBACK", "COMMIT"]) {
+          const insert = begin(client);
+          assert.throws(() => insert(0), /UNIQUE/);
+          insert(1);
+          assert.throws(() => insert(1), /UNIQUE/);
+          insert(2);
+          assert.deepEqual(client.prepare("SELECT count(*) FROM notes").raw().all(), [[3]]);
+          insert(3);
+          assert.deepEqual(await notesIn(database), [0]);
+          client.prepare(end).all();
+        }
+        client.exec("INSERT INTO notes VALUES (4)");
+        assert.deepEqual(await notesIn(database), [0, 1, 2, 3, 4]);
+      });
+    }
+
+    it(`is refused all of one ${way} behind an unknown proxy`, async (test) => {
+      const database = await cluster.newDatabase(NOTES);
+      const client = open(await lossyProxy(test, database.url(), []), database.token);
+      const insert = begin(client);
+      assert.throws(() => insert(0), /UNIQUE/);
+      assert.throws(() => insert(1), /rolled back.*public_url/);
+      for (const n of [2, 3]) assert.throws(() => insert(n), /ROLLBACK/);
+      client.exec("ROLLBACK");
+      client.exec("INSERT INTO notes VALUES (4)");
+      assert.deepEqual(await notesIn(database), [0, 4]);
+    });
+
+    it(`runs no statement in autocommit once one ${way} has expired`, async () => {
+      const database = await cluster.newDatabase(NOTES);
+      const client = open(database.url(), database.token);
+      const insert = begin(client);
+      insert(1);
+      // This write gets the lock once the idle transaction has been rolled back.
+      await database.column("UPDATE notes SET n = n");
+      for (const n of [2, 3]) assert.throws(() => insert(n), /STREAM_EXPIRED/);
+      client.exec("ROLLBACK");
+      client.exec("INSERT INTO notes VALUES (4)");
+      assert.deepEqual(await notesIn(database), [0, 4]);
+    });
+  }
+
+  it("keeps a transaction whose COMMIT a deferred key has refused", async () => {
+    const database = await cluster.newDatabase(`${FAMILY};
+      CREATE TABLE late (id REFERENCES parent DEFERRABLE INITIALLY DEFERRED)`);
+    const client = open(database.url(), database.token);
+    client.exec("BEGIN; INSERT INTO late VALUES (5)");
+    assert.throws(() => client.exec("COMMIT"), /FOREIGN KEY/);
+    client.exec("INSERT INTO parent VALUES (5)");
+    client.exec("COMMIT");
+    assert.deepEqual(await database.column("SELECT id FROM late"), [5]);
   });
 
   it("is refused a SAVEPOINT that it would lose, outside a transaction", async () => {

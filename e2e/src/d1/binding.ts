@@ -74,6 +74,16 @@ describe("the D1 binding", () => {
     assert.deepEqual(await database.column("SELECT v FROM t"), [0]);
   });
 
+  it("finds a long number that D1 had stored as text, as the manual says", async () => {
+    const database = await cluster.newDatabase(
+      "CREATE TABLE t (k TEXT); INSERT INTO t VALUES ('1.76000000012346e+15')",
+    );
+    const db = d1({ url: database.url(), token: database.token });
+    const count = (value: string) =>
+      db.prepare(`SELECT count(*) n FROM t WHERE k = ${value}`).bind(1760000000123456).first("n");
+    assert.deepEqual([await count("?"), await count("printf('%!.15g', ?)")], [0, 1]);
+  });
+
   it("says when a write that has failed may have been applied", async (test) => {
     const statuses = [504, 401];
     const edge = createServer((_, reply) => reply.writeHead(statuses.shift() ?? 400).end());

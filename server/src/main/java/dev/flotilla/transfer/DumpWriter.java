@@ -49,11 +49,9 @@ final class DumpWriter implements Closeable {
           scratch.own(new DumpWriter(new LocalDatabase(scratch, file, file.size())));
       writer.database.connection().dropVirtualTableModules();
       writer.database.refuseForeignSchema("export the database as a file");
-      if (!(file instanceof RemoteFile remote) || remote.fitsInMemory()) {
-        // Its searches would cost a large file that is read from its shard a round trip each.
-        Duplicates.refuseIn(writer.database);
-        writer.database.restartClock();
-      }
+      Duplicates.refuseIn(
+          writer.database, file instanceof RemoteFile remote && !remote.fitsInMemory());
+      writer.database.restartClock();
       writer.plan();
       return writer;
     } catch (SqliteException e) {

@@ -27,17 +27,24 @@ final class Duplicates {
 
   private Duplicates() {}
 
-  static void refuseIn(LocalDatabase database) {
+  /**
+   * @param isFar each search of an index would cost a round trip, and the disk has no room. So
+   *     every table is scanned, and its keys are sorted in memory.
+   */
+  static void refuseIn(LocalDatabase database, boolean isFar) {
+    if (isFar) {
+      database.connection().execute("PRAGMA temp_store = MEMORY");
+    }
     for (String table : database.tables()) {
       // A table that needs a function or a collation of the app's cannot be judged here.
-      var _ = database.upkeep().succeeds(() -> refuseIn(database, table));
+      var _ = database.upkeep().succeeds(() -> refuseIn(database, table, isFar));
     }
   }
 
-  private static void refuseIn(LocalDatabase database, String table) {
+  private static void refuseIn(LocalDatabase database, String table, boolean isFar) {
     List<List<String>> indexes = database.rows(UNIQUE_INDEXES, table);
-    if (indexes.isEmpty()
-        || database.column("PRAGMA integrity_check(" + Quote.text(table) + ")").contains("ok")) {
+    String check = "PRAGMA integrity_check(" + Quote.text(table) + ")";
+    if (indexes.isEmpty() || (!isFar && database.column(check).contains("ok"))) {
       return;
     }
     for (List<String> index : indexes) {

@@ -24,6 +24,7 @@ public final class FileHeader {
   private static final int WRITER_VERSION = 96;
   private static final byte ROLLBACK_FORMAT = 1;
   private static final byte WAL_FORMAT = 2;
+  private static final byte UNKNOWN_FORMAT = 3;
   private static final byte MVCC_FORMAT = (byte) 255;
 
   private FileHeader() {}
@@ -65,9 +66,19 @@ public final class FileHeader {
     Arrays.fill(firstPage, FORMAT_VERSIONS, FORMAT_VERSIONS + 2, WAL_FORMAT);
   }
 
-  /** A file with no log beside it differs in nothing else between the two modes. */
+  /** SQLite reads a file whose write version it does not know, and refuses to change it. */
+  public static void forbidWrites(byte[] firstPage) {
+    firstPage[FORMAT_VERSIONS] = UNKNOWN_FORMAT;
+  }
+
+  /**
+   * A file with no log beside it differs in nothing else between the two modes. That of a replica
+   * takes writes again.
+   */
   static void leaveWalMode(DiskFile file) throws IOException {
-    if (Arrays.equals(file.read(FORMAT_VERSIONS, 2), new byte[] {WAL_FORMAT, WAL_FORMAT})) {
+    byte[] found = file.read(FORMAT_VERSIONS, 2);
+    if (Arrays.equals(found, new byte[] {WAL_FORMAT, WAL_FORMAT})
+        || (found.length > 0 && found[0] == UNKNOWN_FORMAT)) {
       byte[] versions = {ROLLBACK_FORMAT, ROLLBACK_FORMAT};
       file.write(MemorySegment.ofArray(versions), FORMAT_VERSIONS);
     }

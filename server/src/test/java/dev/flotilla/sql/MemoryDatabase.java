@@ -28,7 +28,7 @@ public final class MemoryDatabase {
 
   public boolean overLimit;
   public boolean writesBlocked;
-  public boolean refusesPushes;
+  public boolean acceptsPushes;
   public long requestMillis = Long.MAX_VALUE;
   public long sizeLimitBytes = Long.MAX_VALUE;
   public long spareDiskBytes = Long.MAX_VALUE;
@@ -255,9 +255,14 @@ public final class MemoryDatabase {
 
     @Override
     public void checkAcceptsPushes() {
-      if (database.refusesPushes) {
+      if (!acceptsPushes()) {
         throw SqlFailure.Code.BLOCKED.because("accept_pushes is off");
       }
+    }
+
+    @Override
+    public boolean acceptsPushes() {
+      return database.acceptsPushes;
     }
 
     @Override

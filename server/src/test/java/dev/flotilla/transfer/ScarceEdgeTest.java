@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.flotilla.fleet.Limits;
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.pages.Page;
 import dev.flotilla.pages.RemoteFile;
@@ -14,6 +13,7 @@ import dev.flotilla.sqlite.Sqlite;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -27,9 +27,27 @@ class ScarceEdgeTest {
   }
 
   @Test
-  @ExpectedToFail("Expecting code to raise a throwable")
   void alsoOfALargeDatabase() throws IOException {
     assertDumpIsRefused(/* unusedPages= */ 10_000);
+  }
+
+  @Test
+  void thatCheckFetchesNoPageForEachRow() throws IOException {
+    String dump =
+        """
+        CREATE TABLE t (id TEXT PRIMARY KEY, name UNIQUE);
+        WITH RECURSIVE n (i) AS (VALUES (1) UNION ALL SELECT i + 1 FROM n WHERE i < 40000)
+        INSERT INTO t SELECT hex(randomblob(60)), hex(randomblob(60)) FROM n;
+        """;
+    byte[] file = new Conversions(this::newSpace).load(dump.getBytes(UTF_8));
+    AtomicInteger fetches = new AtomicInteger();
+    RemoteFile remote = remote(file, fetches);
+    assertThat(remote.fitsInMemory()).isFalse();
+
+    try (TransferSpace scratch = newSpace()) {
+      var _ = DumpWriter.open(scratch, remote);
+    }
+    assertThat(fetches).hasValueLessThan(file.length / Page.BYTES);
   }
 
   @Test
@@ -52,16 +70,21 @@ class ScarceEdgeTest {
   private void assertDumpIsRefused(int unusedPages) throws IOException {
     byte[] used = SessionFixture.stored("sqlite-3.40-constraint.db");
     byte[] file = Arrays.copyOf(used, used.length + unusedPages * Page.BYTES);
-    RemoteFile remote =
-        new RemoteFile(
-            file.length / Page.BYTES,
-            (first, count) ->
-                Arrays.copyOfRange(
-                    file, (first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES));
+    RemoteFile remote = remote(file, new AtomicInteger());
     try (TransferSpace scratch = newSpace()) {
       assertThatThrownBy(() -> DumpWriter.open(scratch, remote))
           .hasMessageContaining("would not load");
     }
+  }
+
+  private static RemoteFile remote(byte[] file, AtomicInteger fetches) {
+    return new RemoteFile(
+        file.length / Page.BYTES,
+        (first, count) -> {
+          fetches.incrementAndGet();
+          return Arrays.copyOfRange(
+              file, (first - 1) * Page.BYTES, (first - 1 + count) * Page.BYTES);
+        });
   }
 
   private TransferSpace newSpace() {

@@ -57,6 +57,9 @@ public abstract class PlannedPages implements Pieces {
   byte[] adapted(int number, byte[] page) {
     if (number == 1) {
       FileHeader.enterWalMode(page);
+      if (plan.getIsReadOnly()) {
+        FileHeader.forbidWrites(page);
+      }
       // It leaves room for a client that counts the cookie up.
       Header.setSchemaCookie(page, (int) plan.getContent().getCheck() >>> 2);
     }

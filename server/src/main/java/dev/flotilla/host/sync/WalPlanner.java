@@ -23,6 +23,9 @@ import java.util.concurrent.CompletableFuture;
  * <p>Such a replica says only its generation and its count of frames. So each has generations of
  * its own, and the shard logs what each count stands for before the replica gets there. A place
  * that means nothing here gets every page, which is right whatever the replica holds.
+ *
+ * <p>libSQL runs a script locally if its parser lacks one of the statements, so each step marks the
+ * replica's file as read-only. A step notes that, since it must be repeated byte for byte.
  */
 final class WalPlanner {
   /** A replica empties its log only when a generation ends. This is SQLite's own threshold. */
@@ -40,6 +43,7 @@ final class WalPlanner {
   /** A recovered replica leaves a generation's start by a random number of frames below this. */
   private static final int SCATTERED_FRAMES = 64;
 
+  private static final int READ_ONLY_LEVEL = 7;
   private static final int MAX_CHASES = 4_096;
   private static final ContentId UNKNOWN = ContentId.getDefaultInstance();
 
@@ -67,7 +71,9 @@ final class WalPlanner {
                     throw Code.CONFLICT.because(
                         "that generation began too long ago; ask info for a new one");
                   }
-                  return source.plan(whole);
+                  return source
+                      .plan(whole)
+                      .setIsReadOnly(isReadOnlyAt(source, startOf(generation)));
                 }));
   }
 
@@ -111,7 +117,9 @@ final class WalPlanner {
           ? newStep(source, place, UNKNOWN)
           : repeat(source, place, base, sentBefore.get());
     }
-    if (place.getFrames() < GENERATION_FRAMES || contentAt(source, place).equals(UNKNOWN)) {
+    if (place.getFrames() < GENERATION_FRAMES
+        || contentAt(source, place).equals(UNKNOWN)
+        || lacksMark(source, place)) {
       return newStep(source, place, base);
     }
     return begin(source, place.getGeneration() + 1, base, isRecovered(source, place))
@@ -152,14 +160,13 @@ final class WalPlanner {
         .toKept(base, step.getContent())
         .thenCompose(difference ->
             source.idOf(difference).equals(step.getContent()) && padding(difference, step) >= 0
-                ? completedFuture(
-                    source.plan(difference).setPaddingFrames(padding(difference, step)))
+                ? completedFuture(plan(source, difference, step))
                 : newStep(source, place, base));
   }
 
   private CompletableFuture<SyncPlan.Builder> newStep(
       SyncSource source, WalPlace place, ContentId base) {
-    if (base.equals(source.latest()) && !mustLeave(source, place)) {
+    if (base.equals(source.latest()) && !mustLeave(source, place) && !lacksMark(source, place)) {
       return completedFuture(source.nothingToSend());
     }
     int skipped =
@@ -183,20 +190,20 @@ final class WalPlanner {
             .setEnd(end)
             .setContent(source.idOf(difference))
             .setIsRecovered(isRecovered(source, place))
+            .setIsReadOnly(marksFiles())
             .build();
     return log(source, step)
         .thenCompose(logged ->
             // A copy of the replica's files may have taken that place meanwhile.
             logged.equals(step.getContent())
-                ? completedFuture(
-                    source.plan(difference).setPaddingFrames(padding(difference, step)))
+                ? completedFuture(plan(source, difference, step))
                 : logStep(source, place, skipped, difference));
   }
 
   /** Gives what a generation starts with, which is {@code content} unless it has begun before. */
   private CompletableFuture<ContentId> begin(
       SyncSource source, int generation, ContentId content, boolean isRecovered) {
-    WalPlace start = WalPlace.newBuilder().setGeneration(generation).build();
+    WalPlace start = startOf(generation);
     return steps(source, generation).isEmpty()
         ? log(
             source,
@@ -204,6 +211,7 @@ final class WalPlanner {
                 .setEnd(start)
                 .setContent(content)
                 .setIsRecovered(isRecovered)
+                .setIsReadOnly(marksFiles())
                 .build())
         : completedFuture(contentAt(source, start));
   }
@@ -217,19 +225,50 @@ final class WalPlanner {
    * A replica that is one frame past a step has that step's pages, but for page 1, which every step
    * sends. That frame may be an uncommitted one of an earlier leader's.
    */
+  private Optional<SyncStep> baseStep(SyncSource source, WalPlace place) {
+    return stepTo(source, place)
+        .or(() ->
+            place.getFrames() > 0
+                ? stepTo(source, place.toBuilder().setFrames(place.getFrames() - 1).build())
+                : Optional.empty());
+  }
+
   private ContentId baseAt(SyncSource source, WalPlace place) {
-    ContentId content = contentAt(source, place);
-    return content.equals(UNKNOWN) && place.getFrames() > 0
-        ? contentAt(source, place.toBuilder().setFrames(place.getFrames() - 1).build())
-        : content;
+    return baseStep(source, place).map(SyncStep::getContent).orElse(UNKNOWN);
   }
 
   private ContentId contentAt(SyncSource source, WalPlace place) {
+    return stepTo(source, place).map(SyncStep::getContent).orElse(UNKNOWN);
+  }
+
+  private Optional<SyncStep> stepTo(SyncSource source, WalPlace place) {
     return steps(source, place.getGeneration()).stream()
         .filter(step -> step.getEnd().equals(place))
-        .map(SyncStep::getContent)
-        .findAny()
-        .orElse(UNKNOWN);
+        .findAny();
+  }
+
+  private boolean marksFiles() {
+    return leader.state().summary().getFormat() >= READ_ONLY_LEVEL;
+  }
+
+  /** Such a replica gets a step, though its database has not changed. */
+  private boolean lacksMark(SyncSource source, WalPlace place) {
+    return marksFiles() && !isReadOnlyAt(source, place);
+  }
+
+  private boolean isReadOnlyAt(SyncSource source, WalPlace place) {
+    return baseStep(source, place).filter(SyncStep::getIsReadOnly).isPresent();
+  }
+
+  private SyncPlan.Builder plan(SyncSource source, Difference difference, SyncStep step) {
+    return source
+        .plan(difference)
+        .setPaddingFrames(padding(difference, step))
+        .setIsReadOnly(step.getIsReadOnly());
+  }
+
+  private static WalPlace startOf(int generation) {
+    return WalPlace.newBuilder().setGeneration(generation).build();
   }
 
   private List<SyncStep> steps(SyncSource source, int generation) {

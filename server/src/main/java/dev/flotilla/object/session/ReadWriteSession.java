@@ -402,6 +402,11 @@ public final class ReadWriteSession implements Backing {
   }
 
   @Override
+  public boolean acceptsPushes() {
+    return database.usageGate.refusalOfPushes(database.record) == null;
+  }
+
+  @Override
   public boolean hasListeners() {
     return database.shard.hasListeners(database.record.getRoute().getSequence());
   }

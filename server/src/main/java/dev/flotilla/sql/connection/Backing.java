@@ -135,6 +135,11 @@ public interface Backing extends DiskUser {
   /** Throws unless the database takes the pushes of Turso's sync engine. */
   void checkAcceptsPushes();
 
+  /** The same as a question, for a statement that writes. */
+  default boolean acceptsPushes() {
+    return false;
+  }
+
   /** Throws if a quota forbids the statement that is about to ask for the write lock. */
   default void checkWriteQuota() {}
 

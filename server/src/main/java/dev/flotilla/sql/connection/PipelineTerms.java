@@ -125,6 +125,10 @@ public final class PipelineTerms implements AnswerWriter.Terms {
     backing.checkAcceptsPushes();
   }
 
+  public boolean acceptsPushes() {
+    return backing.acceptsPushes();
+  }
+
   public long account() {
     return backing.account();
   }

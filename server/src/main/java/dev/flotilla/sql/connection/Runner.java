@@ -13,6 +13,7 @@ import dev.flotilla.sql.text.SqlTokens;
 import dev.flotilla.sql.text.StatementShape;
 import dev.flotilla.sqlite.Connection;
 import dev.flotilla.sqlite.Script;
+import dev.flotilla.sqlite.action.RowsByTable;
 import dev.flotilla.sqlite.error.ResultCode;
 import dev.flotilla.sqlite.error.SqliteException;
 import dev.flotilla.sqlite.program.Footprint;
@@ -164,6 +165,15 @@ public final class Runner {
         || changed.stream().anyMatch(name -> TableNames.isShadow(name, table::equals));
   }
 
+  /** How many rows the latest statement, which was a DROP, was seen to change in stored tables. */
+  public long rowsSeenOfDrop() {
+    RowsByTable seen = connection.rowsByTable();
+    return seen.names().stream()
+        .map(seen::of)
+        .mapToLong(rows -> rows.inserted() + rows.updated() + rows.deleted())
+        .sum();
+  }
+
   public SchemaMemo schema() {
     return file.seenSchema();
   }
@@ -311,9 +321,6 @@ public final class Runner {
     }
     if (finished) {
       transaction.onFinished();
-      if (prepared.kind() == Kind.INSERT && connection.changes() == 0 && !terms.isUpkeep()) {
-        sandbox.onInsertIgnored();
-      }
       file.onFinished();
       keepEffect(/* mayHaveUncountedRows= */ false);
       tally.follow(prepared.traits());

@@ -78,7 +78,6 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   private boolean enforced;
   private @Nullable Running running;
   private boolean readOnlyTransaction;
-  private boolean hasIgnoredInsert;
 
   /** Of the latest statement's transaction. It outlasts {@link #relax}, as a commit's files do. */
   private boolean onlyDeletes;
@@ -100,13 +99,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   void attach(Backing streamBacking, PipelineTerms streamTerms, SchemaMemo memo) {
     backing = streamBacking;
     terms = streamTerms;
-    hasIgnoredInsert = false;
     file.attach(streamBacking, memo);
-  }
-
-  /** After an INSERT that changed nothing, no client can expect the rowid of an earlier one. */
-  void onInsertIgnored() {
-    hasIgnoredInsert = true;
   }
 
   private Tenant tenant() {
@@ -248,7 +241,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
 
   @Override
   public void checkLastRowid(long rowid) {
-    if (rowid == 0 && !hasIgnoredInsert && terms.mayHaveLostStream()) {
+    if (rowid == 0 && terms.mayHaveLostStream()) {
       throw SqlFunction.error(
           "last_insert_rowid() is not known: this connection has inserted no row since it was"
               + " opened, or since a request failed; use the result's lastInsertRowid");

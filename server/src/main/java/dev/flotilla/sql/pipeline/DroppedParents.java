@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class DroppedParents {
   private boolean isUndoing;
   private @Nullable Traits drop;
+  private long changesBeforeDrop;
 
   /** The tables that a DROP has changed, each with the dropped table. Names are in lower case. */
   private final Map<String, String> changed = new LinkedHashMap<>();
@@ -41,6 +42,7 @@ final class DroppedParents {
     }
     if (started.kind() == Kind.DROP) {
       drop = started.traits();
+      changesBeforeDrop = runner.numbers().getTotalChanges();
       runner.checkCommitOfStarted(() -> beforeOwnCommit(runner));
     } else if (!changed.isEmpty() && !isUndoing && wouldKeepChanges(runner, started)) {
       SqlFailure failure = refusal();
@@ -56,18 +58,25 @@ final class DroppedParents {
       // No savepoint can be younger than the changes.
       changed.clear();
     }
-    noteDrop(runner, /* isDone= */ true);
+    noteDrop(runner, /* isDone= */ true, hasWrittenUnseen(runner));
+  }
+
+  /** A virtual table may keep its changes in memory until the commit. Only SQLite counts those. */
+  private boolean hasWrittenUnseen(Runner runner) {
+    return drop != null
+        && runner.transaction().isOpen()
+        && runner.numbers().getTotalChanges() - changesBeforeDrop > runner.rowsSeenOfDrop();
   }
 
   /** A trigger's {@code FAIL} stops a DROP halfway, and still commits. */
   private void beforeOwnCommit(Runner runner) {
-    noteDrop(runner, runner.isCommittingDefinition());
+    noteDrop(runner, runner.isCommittingDefinition(), /* hasWrittenUnseen= */ false);
     if (!changed.isEmpty()) {
       throw refusal();
     }
   }
 
-  private void noteDrop(Runner runner, boolean isDone) {
+  private void noteDrop(Runner runner, boolean isDone, boolean hasWrittenUnseen) {
     if (drop == null || drop.writtenTables().names().isEmpty()) {
       return;
     }
@@ -75,7 +84,7 @@ final class DroppedParents {
     boolean isStored = drop.editsMainSchema();
     String dropped = isStored ? Ascii.toLowerCase(written.iterator().next()) : "a temporary table";
     for (String table : written) {
-      if (runner.hasDropChanged(table)) {
+      if (runner.hasDropChanged(table) || (hasWrittenUnseen && isVirtual(table, runner))) {
         changed.putIfAbsent(Ascii.toLowerCase(table), dropped);
       }
     }
@@ -93,6 +102,11 @@ final class DroppedParents {
     List<Definition> parts =
         runner.upkeep().definitions().stream().filter(it -> isChanged(it.table())).toList();
     return runner.testPlanOfStarted(plan -> parts.stream().anyMatch(it -> reads(plan, it)));
+  }
+
+  private static boolean isVirtual(String table, Runner runner) {
+    return runner.upkeep().definitions().stream()
+        .anyMatch(it -> it.isVirtualTable() && it.name().equals(table));
   }
 
   private boolean isChanged(String table) {

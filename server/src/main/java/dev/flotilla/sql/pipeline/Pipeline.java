@@ -56,6 +56,7 @@ final class Pipeline {
   private final WireReader request = new WireReader();
   private final StatementRequest statement;
   private final KeysRule keysRule;
+  private final KeptColumns keptColumns;
   private final BatchSteps batch = new BatchSteps();
   private final DroppedParents droppedParents = new DroppedParents();
   private final IgnoredKeysPragma ignoredPragma = new IgnoredKeysPragma();
@@ -87,6 +88,7 @@ final class Pipeline {
     this.answer = terms.answer();
     this.statement = new StatementRequest(storedSql);
     this.keysRule = new KeysRule(session, storedSql, terms);
+    this.keptColumns = new KeptColumns(terms);
     terms.setMayHaveLostStream(this::isServerless);
   }
 
@@ -234,6 +236,10 @@ final class Pipeline {
     try {
       droppedParents.onStarted(session.runner());
       ignoredPragma.onStarted(session.runner());
+      if (push == null) {
+        // A replica cannot take its change back, so this would hold up all its later ones.
+        keptColumns.onStarted(session.runner());
+      }
       compound = StaleIndexes.admitStarted(session.runner(), terms, startAgain);
     } catch (SqlFailure failure) {
       session.runner().dropStatement();

@@ -44,6 +44,7 @@ public final class Push {
   private final OwnStatements sql;
   private final FailedRows failed = new FailedRows();
   private final PushedKeys keys;
+  private final ShiftedColumns shifted;
   private final Optional<PushReceipt> receipt;
 
   private PushedChange change = PushedChange.NONE;
@@ -56,6 +57,7 @@ public final class Push {
     this.runner = runner;
     this.sql = new OwnStatements(runner, terms);
     this.keys = new PushedKeys(sql);
+    this.shifted = new ShiftedColumns(sql);
   }
 
   /** Call it before the first step. The stream must end with its pipeline. */
@@ -99,6 +101,7 @@ public final class Push {
     }
     Optional<SqlFailure> misnamed = keys.refusalOf(change);
     misnamed.ifPresent(it -> failed.addTable(change.table(), it));
+    shifted.refusalOf(change).ifPresent(it -> failed.addTable(change.table(), it));
     effectBefore = runner.transaction().tally().total();
     changesBefore = runner.numbers().getTotalChanges();
     return misnamed.isEmpty() && !change.table().equals(ReplicaSchema.NOTES);

@@ -20,7 +20,7 @@ import java.util.Optional;
  * One step of a {@link Push}, as far as it has a form that the client writes. Names are in lower
  * case.
  *
- * @param columns those that it inserts or sets
+ * @param columns those that it inserts, sets or drops
  * @param key the columns by which it finds its row
  */
 record PushedChange(
@@ -121,7 +121,9 @@ record PushedChange(
     String name = nameAfter("TABLE", tokens);
     String table = tokens.skip(".") ? tokens.nextName() : name;
     if (tokens.skip("DROP")) {
-      return of(Kind.DROP_COLUMN, table);
+      var _ = tokens.skip("COLUMN");
+      return new PushedChange(
+          Kind.DROP_COLUMN, table, List.of(tokens.nextName()), List.of(), List.of());
     }
     return tokens.skip("ADD") ? of(Kind.ADD_COLUMN, table) : NONE;
   }

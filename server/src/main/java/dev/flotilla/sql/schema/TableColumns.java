@@ -151,6 +151,10 @@ public final class TableColumns {
     return names.get(position);
   }
 
+  public List<String> names() {
+    return List.copyOf(names);
+  }
+
   public BitSet stored() {
     return (BitSet) stored.clone();
   }

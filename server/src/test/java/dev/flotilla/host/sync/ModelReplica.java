@@ -35,6 +35,7 @@ public final class ModelReplica {
   private final Grant grant;
   private final WalPlace.Builder place = WalPlace.newBuilder();
   private final TreeMap<Integer, ByteString> pages = new TreeMap<>();
+  private boolean isReadOnly;
 
   public ModelReplica(Leaders leaders, Database database, int generation) {
     this.leaders = leaders;
@@ -49,6 +50,7 @@ public final class ModelReplica {
     this.grant = other.grant;
     place.mergeFrom(other.place.build());
     pages.putAll(other.pages);
+    isReadOnly = other.isReadOnly;
   }
 
   /** Syncs, asserts that it then has the database's pages, and gives the number that it fetched. */
@@ -86,6 +88,10 @@ public final class ModelReplica {
     plan(database, PlanSync.newBuilder().setPlace(place));
   }
 
+  boolean isReadOnly() {
+    return isReadOnly;
+  }
+
   int generation() {
     return place.getGeneration();
   }
@@ -97,6 +103,7 @@ public final class ModelReplica {
   }
 
   private void apply(SyncPlan plan) {
+    isReadOnly = plan.getIsReadOnly();
     pages.putAll(read(plan.getSnapshot(), plan.getPagesList()));
     pages.tailMap(plan.getPageCount(), false).clear();
   }

@@ -39,6 +39,39 @@ class SyncPlansTest extends OneDatabase implements ModelReplica.Leaders {
   }
 
   @Test
+  void anEarlierReplicaIsMarkedReadOnlyWithOnePageThoughNothingHasChanged() {
+    rig.run(database, fill(20));
+    ModelReplica resting = new ModelReplica(this, database, 100);
+    ModelReplica unanswered = new ModelReplica(this, database, 200);
+    assertThat(resting.sync(database)).isZero();
+    assertThat(resting.isReadOnly()).isFalse();
+    raiseLevel();
+
+    assertThat(resting.sync(database)).isEqualTo(1);
+    assertThat(resting.isReadOnly()).isTrue();
+    assertThat(resting.sync(database)).isZero();
+    assertThat(new ModelReplica(this, database, 300).isReadOnly()).isTrue();
+    unanswered.loseAnswer(database);
+    assertThat(unanswered.sync(database)).isEqualTo(1);
+    assertThat(unanswered.isReadOnly()).isTrue();
+  }
+
+  /** The replica may have stored it, and then compares the two. */
+  @Test
+  void aStepFromBeforeThatIsRepeatedAsItWas() {
+    rig.run(database, fill(20));
+    ModelReplica replica = new ModelReplica(this, database, 1);
+    rig.run(database, TOUCH);
+    replica.loseAnswer(database);
+    raiseLevel();
+
+    var _ = replica.step(database);
+    assertThat(replica.isReadOnly()).isFalse();
+    assertThat(replica.sync(database)).isEqualTo(1);
+    assertThat(replica.isReadOnly()).isTrue();
+  }
+
+  @Test
   void aReplicaWhoseHistoryHasExpiredGetsEveryPageOnce() {
     rig.run(database, fill(20));
     ModelReplica replica = new ModelReplica(this, database, 1);

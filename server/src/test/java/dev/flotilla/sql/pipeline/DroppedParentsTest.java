@@ -155,6 +155,23 @@ final class DroppedParentsTest extends SessionFixture {
     connect(drops + "DROP TABLE words; COMMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"fts5(text, content='', columnsize=0)", "fts4(text, content='', matchinfo=fts3)"})
+  void soDoesOneThatKeepsItsChangesInMemory(String module) {
+    connect("CREATE VIRTUAL TABLE words USING " + module);
+    connect(
+        "CREATE TRIGGER gone AFTER DELETE ON child BEGIN"
+            + " INSERT INTO words (rowid, text) VALUES (1, 'gone'); END");
+    String drops = "BEGIN; DROP TABLE parent; DROP TABLE child;";
+
+    assertThat(connect(drops).error("COMMIT")).contains("rows of words");
+    assertThat(connect().query("SELECT rowid FROM words WHERE words MATCH 'gone'")).isEmpty();
+    connect("DROP TRIGGER gone; DELETE FROM child");
+    connect("CREATE TRIGGER t AFTER DELETE ON child BEGIN INSERT INTO words VALUES ('x'); END");
+    connect(drops + "COMMIT");
+  }
+
   @Test
   void tablesThatReferToEachOtherGoInOneTransaction() {
     connect(

@@ -3,12 +3,12 @@ package dev.flotilla.sql.pipeline;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sql.Requests;
 import dev.flotilla.sql.Run;
 import dev.flotilla.sql.SessionFixture;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.shard.Grant;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -131,28 +131,19 @@ final class MisledClientsTest extends SessionFixture {
   }
 
   @Test
-  void anInsertThatAddsNoRowCountsAsItsFirst() {
+  void aForgottenRowidIsNotGivenAsZeroAfterAnInsertThatAddsNoRow() {
     connect(SCHEMA);
     Client client = connect("BEGIN");
 
-    client.run("INSERT INTO parent VALUES (1) ON CONFLICT DO UPDATE SET id = 1");
-    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
-    assertThat(errorIfTracked(client, "INSERT OR IGNORE INTO parent VALUES (1)")).isEmpty();
-    assertThat(errorIfTracked(client, "SELECT changes(), last_insert_rowid()")).isEmpty();
-
-    client.session.reset();
-    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
-  }
-
-  @Test
-  @ExpectedToFail("the refusal")
-  void aForgottenRowidIsNotGivenAsZeroAfterAnIgnoredInsert() {
-    connect(SCHEMA);
-    Client client = connect("BEGIN; INSERT OR IGNORE INTO parent VALUES (1)");
-
-    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()"))
-        .as("the refusal")
-        .contains("is not known");
+    for (String insert :
+        List.of(
+            "INSERT INTO parent VALUES (1) ON CONFLICT DO UPDATE SET id = 1",
+            "INSERT OR IGNORE INTO parent VALUES (1)")) {
+      client.run(insert);
+      assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
+    }
+    client.run("INSERT OR IGNORE INTO parent VALUES (9)");
+    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).isEmpty();
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
 import java.util.ArrayList;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,10 +30,15 @@ final class PushTest extends SessionFixture {
   private static final String LOGS =
       "CREATE TRIGGER logs AFTER INSERT ON parent BEGIN INSERT INTO log VALUES (new.id); END";
 
+  @BeforeEach
+  void acceptPushes() {
+    database.acceptsPushes = true;
+  }
+
   @Test
   void withoutTheSettingAPushAndItsQuestionAreRefused() {
     connect(SCHEMA);
-    database.refusesPushes = true;
+    database.acceptsPushes = false;
     database.commits.clear();
     StreamRequest question =
         Requests.batch(Step.newBuilder().setStmt(stmt(Push.SELECT_RECEIPT, "replica")).build());
@@ -147,6 +153,26 @@ final class PushTest extends SessionFixture {
         stmt("DROP table t"),
         stmt("ALTER TABLE parent DROP COLUMN x"),
         addParent(2, "b"));
+  }
+
+  @Test
+  void noValueArrivesUnderTheNameOfAColumnThatADropHasMoved() {
+    Client reader =
+        connect(
+            "CREATE TABLE t (id TEXT PRIMARY KEY, a, b, c); INSERT INTO t VALUES ('o', 1, 2, 3)");
+    Stmt.Builder setC = stmt("UPDATE \"t\" SET \"c\" = ? WHERE \"id\" = ?", 7, "o");
+    Stmt.Builder dropB = stmt("ALTER TABLE t DROP COLUMN \"B\"");
+    assertRefused("before it dropped the column b", setC, dropB);
+    assertRefused(
+        "before it dropped the column b",
+        stmt("INSERT INTO \"t\"(\"id\", \"a\", \"c\", \"b\") VALUES (?,?,?,?)", "k", 4, 5, 6),
+        dropB,
+        stmt("ALTER TABLE t ADD b"));
+
+    assertApplied(stmt("UPDATE \"t\" SET \"a\" = ? WHERE \"id\" = ?", 8, "o"), dropB, setC);
+    assertRefused("before it dropped the column b", setC, dropB);
+    assertThat(reader.query("SELECT * FROM t")).isEqualTo("o|8|7");
+    assertApplied(setC, dropB, stmt("DROP table t"));
   }
 
   @Test

@@ -1,14 +1,17 @@
 package dev.flotilla.edge.api.hrana;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.text.ForeignKeysPragma;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.hrana.Autocommit;
 import dev.flotilla.wire.hrana.BatchRan;
 import dev.flotilla.wire.hrana.BatchResult;
 import dev.flotilla.wire.hrana.PipelineRequest;
 import dev.flotilla.wire.hrana.RunBatch;
+import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -21,6 +24,7 @@ final class ClosingBatch {
   private static final String PRAGMA = "PRAGMA";
   private static final int MAX_PRAGMA_BYTES = 64;
   private static final int REQUESTS_BEFORE_CLOSE = 2;
+  private static final int MAP_VALUE = 2;
 
   private final Buffer requests;
   private @Nullable Boolean turnsKeysOn;
@@ -71,18 +75,47 @@ final class ClosingBatch {
     WireReader all = new WireReader().open(answer);
     WireReader one = new WireReader();
     int ok = StreamResult.OK_FIELD_NUMBER;
-    return all.next(Answer.RESULTS_FIELD_NUMBER)
-        && enter(one.enter(all), ok, StreamRequest.BATCH_FIELD_NUMBER, BatchRan.RESULT_FIELD_NUMBER)
-        && !one.next(BatchResult.STEP_ERRORS_FIELD_NUMBER)
+    return errorIn(answer) == null
+        && all.next(Answer.RESULTS_FIELD_NUMBER)
         && all.next(Answer.RESULTS_FIELD_NUMBER)
         && enter(one.enter(all), ok, StreamRequest.GET_AUTOCOMMIT_FIELD_NUMBER)
         && one.number(Autocommit.IS_AUTOCOMMIT_FIELD_NUMBER) == 0;
   }
 
-  /** The answer with no baton, and with this as the result of its close. */
-  static Buffer closedWith(Buffer answer, StreamResult result) {
+  /** The error of the batch or of its first failed step, or null. */
+  static @Nullable SqlError errorIn(Buffer answer) {
+    WireReader at = new WireReader().open(answer);
+    if (!enter(at, Answer.RESULTS_FIELD_NUMBER)) {
+      return null;
+    }
+    boolean hasError =
+        at.next(StreamResult.ERROR_FIELD_NUMBER)
+            || (enter(
+                    at.rewind(),
+                    StreamResult.OK_FIELD_NUMBER,
+                    StreamRequest.BATCH_FIELD_NUMBER,
+                    BatchRan.RESULT_FIELD_NUMBER,
+                    BatchResult.STEP_ERRORS_FIELD_NUMBER)
+                && at.next(MAP_VALUE));
+    return hasError
+        ? Records.parse(
+            SqlError.parser(), ByteString.copyFrom(at.array(), at.from(), at.until() - at.from()))
+        : null;
+  }
+
+  /** The answer with a result for its close, and with another baton, which may be empty. */
+  static Buffer closedWith(Buffer answer, @Nullable SqlError error, String baton) {
+    StreamResult.Builder result = StreamResult.newBuilder();
+    if (error == null) {
+      result.getOkBuilder().getCloseBuilder();
+    } else {
+      result.setError(error);
+    }
     Buffer closed = beforeClose(answer, Answer.RESULTS_FIELD_NUMBER);
-    WireWriter.message(closed, Answer.RESULTS_FIELD_NUMBER, result);
+    WireWriter.message(closed, Answer.RESULTS_FIELD_NUMBER, result.build());
+    if (!baton.isEmpty()) {
+      WireWriter.string(closed, Answer.BATON_FIELD_NUMBER, baton);
+    }
     return closed;
   }
 

@@ -13,10 +13,11 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireReader;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.text.ForeignKeysPragma;
+import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.StreamRequest;
-import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.move.Baton;
 import dev.flotilla.wire.shard.Grant;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
  * any other client is.
  *
  * <p>The URL follows the stream's baton, since a statement's text does not tell if it took effect.
+ *
+ * <p>The client also closes its stream within a transaction, if it has missed the {@code BEGIN} or
+ * prepared the statement before that. The URL then carries the baton to its next request.
  */
 final class LibsqlClient {
   static final String HEADER = "x-libsql-client-version";
@@ -50,36 +54,51 @@ final class LibsqlClient {
           "content-length");
 
   private static final String KEYS = "foreign_keys";
+  private static final String BATON = "baton";
+
+  /** An earlier edge would pass over a baton in the URL, and run its request in autocommit. */
+  private static final int BATON_LEVEL = 7;
 
   private static final int NAME_BYTES = 18;
 
+  private static final SqlError NEEDS_BEGIN =
+      rolledBack("keeps none that a SAVEPOINT begins; execute a BEGIN first");
+
+  private static final SqlError CANNOT_KEEP =
+      rolledBack(
+          "closed its stream within it. Send ROLLBACK to go on. Begin transactions with exec(), and"
+              + " prepare their statements after that, or have the operator set a public_url and"
+              + " finalize the fleet's upgrade");
+
   private final NodeContext context;
   private final Optional<String> url;
-  private final boolean hasKeysOff;
-  private @Nullable ClosingBatch closing;
 
-  private LibsqlClient(NodeContext context, Optional<String> url, boolean hasKeysOff) {
+  /** Its token then carries the setting, and no URL could take that away. */
+  private final boolean hasKeysOffByToken;
+
+  private final boolean hasKeysOff;
+  private final String batonInUrl;
+  private @Nullable ClosingBatch closing;
+  private boolean wasInTransaction;
+
+  private LibsqlClient(RequestHead request, Grant grant, Urls urls, NodeContext context) {
+    List<String> base = request.path().subList(0, request.path().size() - 2);
     this.context = context;
-    this.url = url;
-    this.hasKeysOff = hasKeysOff;
+    this.url =
+        urls.originOf(request, request.hasOnlyFields(FIELDS))
+            .map(origin -> origin + "/" + String.join("/", base));
+    this.hasKeysOffByToken = grant.getForeignKeysOff();
+    this.hasKeysOff =
+        hasKeysOffByToken || request.parameter(KEYS).filter("off"::equals).isPresent();
+    this.batonInUrl = request.parameter(BATON).orElse("");
   }
 
   /** Null if it is another client's. The request is for a pipeline or a cursor. */
   static @Nullable LibsqlClient of(
       RequestHead request, Grant grant, Urls urls, NodeContext context) {
-    if (!VERSION.matcher(request.header(HEADER)).matches()) {
-      return null;
-    }
-    if (grant.getForeignKeysOff()) {
-      // Its token carries the setting, and no URL could take that away.
-      return new LibsqlClient(context, Optional.empty(), /* hasKeysOff= */ true);
-    }
-    List<String> base = request.path().subList(0, request.path().size() - 2);
-    return new LibsqlClient(
-        context,
-        urls.originOf(request, request.hasOnlyFields(FIELDS))
-            .map(origin -> origin + "/" + String.join("/", base)),
-        request.parameter(KEYS).filter("off"::equals).isPresent());
+    return VERSION.matcher(request.header(HEADER)).matches()
+        ? new LibsqlClient(request, grant, urls, context)
+        : null;
   }
 
   /** This client and libSQL's Go client take JSON's {@code 1e999} for an error. */
@@ -89,7 +108,12 @@ final class LibsqlClient {
 
   /** Whether the edge carries its {@code foreign_keys} from one stream to the next. */
   boolean carriesSetting() {
-    return url.isPresent();
+    return url.isPresent() && !hasKeysOffByToken;
+  }
+
+  /** The baton of its stream, given that in its request's body. */
+  String batonBeside(String sent) {
+    return sent.isEmpty() ? batonInUrl : sent;
   }
 
   /** The baton with which its next stream begins. */
@@ -111,17 +135,18 @@ final class LibsqlClient {
       return requests;
     }
     Boolean turnsOn = batch.turnsKeysOn();
-    if (url.isPresent()) {
-      boolean keepsUrl = baton.isEmpty() || (tellsSetting(baton) && urlFor(baton).isEmpty());
-      return turnsOn == null && keepsUrl ? requests : batch.withoutClose();
+    wasInTransaction = isInTransaction(baton);
+    if (carriesSetting()) {
+      boolean keepsUrl = baton.isEmpty() || (tellsSetting(baton) && !changesSetting(baton));
+      return turnsOn == null && keepsUrl && !wasInTransaction ? requests : batch.withoutClose();
     }
     // Its host judges a script with other work, such as a dump.
     if (turnsOn == null
-        ? keepsSettingIn(baton) && !isInTransaction(baton)
+        ? keepsSettingIn(baton) && !wasInTransaction
         : !turnsOn && !hasKeysOff && batch.hasOnlyPragmas()) {
       throw cannotKeepSetting();
     }
-    return requests;
+    return wasInTransaction ? batch.withoutClose() : requests;
   }
 
   /**
@@ -132,35 +157,54 @@ final class LibsqlClient {
     if (closing == null) {
       return redirect(answer, baton);
     }
-    StreamResult.Builder close = StreamResult.newBuilder();
-    if (ClosingBatch.losesTransaction(answer)) {
-      close
-          .getErrorBuilder()
-          .setCode(Code.BAD_REQUEST.name())
-          .setMessage(
-              "the transaction was rolled back, since this client keeps none that a SAVEPOINT or a"
-                  + " query begins; execute a BEGIN first");
-    } else if (baton.isEmpty()) {
-      return answer;
-    } else {
-      close.getOkBuilder().getCloseBuilder();
+    if (wasInTransaction && isInTransaction(baton)) {
+      return keepingTransaction(answer, baton, closer);
+    }
+    boolean loses = ClosingBatch.losesTransaction(answer);
+    if (baton.isEmpty() && !loses) {
+      return redirect(answer, baton);
     }
     if (!baton.isEmpty()) {
       closer.accept(baton);
     }
-    return redirect(ClosingBatch.closedWith(answer, close.build()), baton);
+    return redirect(ClosingBatch.closedWith(answer, loses ? NEEDS_BEGIN : null, ""), baton);
+  }
+
+  /** The client keeps its baton if its close fails, and otherwise only its URL. */
+  private Buffer keepingTransaction(Buffer answer, String baton, Consumer<String> closer) {
+    SqlError error = ClosingBatch.errorIn(answer);
+    if (error != null) {
+      return redirect(ClosingBatch.closedWith(answer, error, baton), baton);
+    }
+    if (url.isPresent() && context.level().get() >= BATON_LEVEL) {
+      return redirect(ClosingBatch.closedWith(answer, null, ""), baton, /* keepsBaton= */ true);
+    }
+    closer.accept(baton);
+    return redirect(ClosingBatch.closedWith(answer, CANNOT_KEEP, BatonFlags.lost(baton)), baton);
   }
 
   /** Adds to an answer the URL that keeps a baton's setting, if that is another. */
   Buffer redirect(Buffer answer, String baton) {
-    urlFor(baton).ifPresent(next -> WireWriter.string(answer, JsonEncoding.BASE_URL_FIELD, next));
+    return redirect(answer, baton, /* keepsBaton= */ false);
+  }
+
+  private Buffer redirect(Buffer answer, String baton, boolean keepsBaton) {
+    boolean changes = changesSetting(baton);
+    if (url.isPresent() && (changes || keepsBaton || !batonInUrl.isEmpty())) {
+      QueryStringEncoder next = new QueryStringEncoder(url.get());
+      if (!hasKeysOffByToken && hasKeysOff != changes) {
+        next.addParam(KEYS, "off");
+      }
+      if (keepsBaton) {
+        next.addParam(BATON, baton);
+      }
+      WireWriter.string(answer, JsonEncoding.BASE_URL_FIELD, next.toString());
+    }
     return answer;
   }
 
-  private Optional<String> urlFor(String baton) {
-    return url.isPresent() && tellsSetting(baton) && hasKeysOffIn(baton) != hasKeysOff
-        ? url.map(base -> hasKeysOff ? base : base + "?" + KEYS + "=off")
-        : Optional.empty();
+  private boolean changesSetting(String baton) {
+    return carriesSetting() && tellsSetting(baton) && hasKeysOffIn(baton) != hasKeysOff;
   }
 
   /** The baton of a transaction or a tied stream does not, after a cursor or a description. */
@@ -190,12 +234,19 @@ final class LibsqlClient {
 
   /** Whether a new stream would have the setting of that baton's. */
   boolean canDoWithout(String baton) {
-    return !keepsSettingIn(baton) && urlFor(baton).isEmpty();
+    return !keepsSettingIn(baton) && !changesSetting(baton);
   }
 
   /** Whether foreign keys would be on again without that baton's stream. */
   private boolean keepsSettingIn(String baton) {
     return !hasKeysOff && hasKeysOffIn(baton);
+  }
+
+  private static SqlError rolledBack(String whatClientDoes) {
+    return SqlError.newBuilder()
+        .setCode(Code.BAD_REQUEST.name())
+        .setMessage("the transaction was rolled back, since this client " + whatClientDoes)
+        .build();
   }
 
   private static Failure cannotKeepSetting() {

@@ -62,7 +62,8 @@ public final class QueryBodies {
                     .format()
                     .read(Buffer.wrap(body.toByteArray()), requests.reserve(body.size())))
         .whenComplete((_, _) -> onDecoded.run())
-        .thenApply(baton -> {
+        .thenApply(sent -> {
+          String baton = libsql == null ? sent : libsql.batonBeside(sent);
           String current = TrackedTransactions.current(baton, caller.idempotencyKey(), requests);
           if (BatonFlags.awaitsEnd(baton)) {
             closeIfLeft(endpoint, baton, current);
@@ -73,7 +74,7 @@ public final class QueryBodies {
             BatonFlags.in(baton).isLost()
                     && QueryShortcut.takes(endpoint.format())
                     && !TrackedTransactions.isRepeat(baton, caller.idempotencyKey(), requests)
-                ? refuse(endpoint, baton, requests, TrackedTransactions.lost())
+                ? refuse(endpoint, libsql, baton, requests, TrackedTransactions.lost())
                 : run(endpoint, caller, libsql, baton, requests));
   }
 
@@ -104,6 +105,7 @@ public final class QueryBodies {
           return TrackedTransactions.covers(baton, requests, failure)
               ? refuse(
                   endpoint,
+                  libsql,
                   TrackedTransactions.batonAfter(baton, caller.idempotencyKey(), requests, failure),
                   requests,
                   failure)
@@ -146,7 +148,7 @@ public final class QueryBodies {
       Buffer requests,
       Failure expired) {
     if (LibsqlClient.isInTransaction(baton)) {
-      return refuse(endpoint, BatonFlags.lost(baton), requests, expired);
+      return refuse(endpoint, libsql, BatonFlags.lost(baton), requests, expired);
     }
     if (LibsqlClient.onlyDescribes(requests) && libsql.canDoWithout(baton)) {
       return run(endpoint, caller, libsql, "", requests);
@@ -163,10 +165,17 @@ public final class QueryBodies {
   }
 
   private CompletableFuture<Response> refuse(
-      QueryEndpoint endpoint, String baton, Buffer requests, Failure failure) {
+      QueryEndpoint endpoint,
+      @Nullable LibsqlClient libsql,
+      String baton,
+      Buffer requests,
+      Failure failure) {
     Buffer answer = TrackedTransactions.refuse(baton, requests, failure);
     if (BatonFlags.in(baton).isLost() ? BatonFlags.awaitsEnd(baton) : !baton.isEmpty()) {
       closeIfLeft(endpoint, baton, EncodedResult.batonIn(answer));
+    }
+    if (libsql != null && takesUrl(endpoint)) {
+      var _ = libsql.redirect(answer, "");
     }
     return budget.encode(
         endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));

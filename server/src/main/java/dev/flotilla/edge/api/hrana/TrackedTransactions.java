@@ -7,6 +7,7 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import dev.flotilla.hrana.BodyFormat;
+import dev.flotilla.hrana.EncodedResult;
 import dev.flotilla.hrana.LostTransaction;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.protocol.BatonFlags;
@@ -89,8 +90,15 @@ final class TrackedTransactions {
             .setMessage(failure.getMessage())
             .setCode(failure.code().forClients().name())
             .build();
-    return LostTransaction.answer(
-        requests, error, isInTransaction(baton) ? BatonFlags.lost(baton) : baton);
+    String last = isInTransaction(baton) ? BatonFlags.lost(baton) : baton;
+    ClosingBatch closing = BatonFlags.in(last).isLost() ? ClosingBatch.of(requests) : null;
+    if (closing == null) {
+      return LostTransaction.answer(requests, error, last);
+    }
+    // libSQL may not know that it is in a transaction, and must not leave it by closing its stream.
+    Buffer answer = LostTransaction.answer(closing.withoutClose(), error, last);
+    String next = EncodedResult.batonIn(answer);
+    return ClosingBatch.closedWith(answer, null, BatonFlags.in(next).isLost() ? next : "");
   }
 
   /**
