@@ -12,6 +12,8 @@ Some of the files share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [Four clients lose a transaction or an argument's name](clients-lose-transactions.md) | Acknowledged writes survive, and a transaction commits whole or not at all | open, in the clients | Four scripts in `e2e/known`, expected to fail | none |
+| [A rate limit refused the sync after a replica's BEGIN, and its later writes were lost](replica-begin-sync-refused.md) | LibSQL's own syncs pass whenever their statement did | fixed | `SyncsAfterStatementsTest` | While a database is awake, no limit refuses a known replica's first five calls for a version, or a poll that brings nothing. |
 | [nginx sent a DELETE twice, and the second deleted a newer database](nginx-repeats-delete.md) | A database is there until a delete is sent | fixed | "passes a change on only if no edge has got it" in `e2e/src/proxies.test.ts` | A `DELETE` or a `PUT` gets 502 if its edge fails under it. |
 | [A restore that was cancelled through `flotilla mcp` replaced later writes](mcp-ignores-cancellation.md) | A restore that you gave up on never replaces a later write | fixed | `e2e/src/api/mcp-transport.ts` | Each call opens its own connection. |
 | [A provider's withdrawn last key went on signing users in](last-key-withdrawn.md) | A withdrawn key stops working within 10 minutes | fixed | `KeyFetcherTest.aSetWithNoKeyToUseIsAnAnswer`, and "tries each key" in `e2e/src/end-users/sign-in.ts` | none |

@@ -11,7 +11,6 @@ import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.usage.Billing;
 import dev.flotilla.limits.guard.MemoryGuard;
 import dev.flotilla.object.AwakeDatabases;
-import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.protocol.SyncCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -24,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 /** Tells edges which pages an embedded replica lacks, for one term. It wakes no database. */
 public final class SyncPlanner {
   private final ShardLeader leader;
-  private final SyncsAfterCommits afterCommits;
+  private final SyncsAfterStatements afterStatements;
   private final Snapshots snapshots;
   private final Billing billing;
   private final MemoryGuard memoryGuard;
@@ -39,7 +38,7 @@ public final class SyncPlanner {
       AwakeDatabases awake) {
     this.sql = new RestoreSql(context, awake.workers, awake.library);
     this.leader = leader;
-    this.afterCommits = new SyncsAfterCommits(context.loop(), leader);
+    this.afterStatements = new SyncsAfterStatements(context.loop(), leader);
     this.snapshots = snapshots;
     this.billing = billing;
     this.memoryGuard = context.memoryGuard();
@@ -58,8 +57,9 @@ public final class SyncPlanner {
         .readLatest(() -> {
           ObjectRecord record = leader.state().records.require(request.getRoute());
           Grants.checkRead(request.getGrant(), record.getDatabase());
-          admit(request, record);
-          return new SyncSource(memoryGuard, leader, snapshots, record);
+          SyncSource source = new SyncSource(memoryGuard, leader, snapshots, record);
+          admit(request, record, source);
+          return source;
         })
         .thenCompose(source ->
             switch (request.getReplicaCase()) {
@@ -71,19 +71,15 @@ public final class SyncPlanner {
         .thenApply(SyncPlan.Builder::build);
   }
 
-  private void admit(PlanSync request, ObjectRecord record) {
+  private void admit(PlanSync request, ObjectRecord record, SyncSource source) {
     try {
       billing.admit(record);
     } catch (Failure refusal) {
-      boolean mayFollowWrite =
+      boolean mayFollowStatement =
           request.hasPlace()
               && (refusal.code() == Code.RATE_LIMITED || refusal.code() == Code.QUOTA_EXCEEDED)
-              && (afterCommits.admit(record, request.getPlace().getGeneration())
-                  || leader
-                      .awake(request.getRoute().getSequence())
-                      .filter(DatabaseObject::takeOwedSyncCall)
-                      .isPresent());
-      if (!mayFollowWrite) {
+              && afterStatements.admit(record, source, request.getPlace());
+      if (!mayFollowStatement) {
         throw refusal;
       }
     }

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.api.live;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.collect.Comparators;
 import com.google.common.primitives.Ints;
@@ -142,7 +143,15 @@ final class SyncApi {
                     "application/octet-stream",
                     new byte[0],
                     new WalFrames(plan, syncs.pages(asked.access(), plan)))
-                : noMoreFrames(generation + (plan.getGenerationHasEnded() ? 1 : 0)));
+                : noMoreFrames(generation + (plan.getGenerationHasEnded() ? 1 : 0)))
+        .exceptionallyCompose(thrown -> failedFuture(toRetry(Failure.of(thrown))));
+  }
+
+  /** libSQL tries again only after a 5xx, and else fails the statement that its sync follows. */
+  private static Failure toRetry(Failure refusal) {
+    return refusal.code() == Code.OVERLOADED
+        ? Code.UNAVAILABLE.because(refusal.getMessage())
+        : refusal;
   }
 
   /** libSQL ends each sync on this. It goes on to the generation if that is a later one. */
