@@ -5,6 +5,7 @@ import { it } from "node:test";
 import { backupStatus } from "./support/backup.js";
 import { Cluster, flotilla } from "./support/cluster.js";
 import { run } from "./support/command.js";
+import { ok } from "./support/http.js";
 import { eventually } from "./support/wait.js";
 
 const cluster = await Cluster.start("set-aside", ["--sites=5"]);
@@ -58,6 +59,21 @@ it("a copy that is cut short gives an error, and no files", async () => {
   await writeFile(cut, (await readFile(await copy())).subarray(0, -20));
   assert.match((await run(["shard", "salvage", cut, folder])).stderr, /not a whole copy/);
   assert.deepEqual(await readdir(folder), []);
+});
+
+it("the warning outlasts a drain, and the node is not called safe to stop", async () => {
+  const { name, site, region, roles } = absent.entry;
+  const { nodes } = JSON.parse(await readFile(join(cluster.dir, "fleet.json"), "utf8")) as {
+    nodes: { name: string; host: string; port: number }[];
+  };
+  const { host, port } = nodes.find((it) => it.name === name) ?? {};
+  const body = { site, region, roles, host, port, drain: true };
+  ok(await cluster.admin(`/nodes/${name}`, { method: "PUT", body }));
+  await eventually(async () => {
+    const { stdout } = await run(["status", "--dir", cluster.dir]);
+    assert.match(stdout, /drained, but has copies to salvage/);
+  });
+  assert.ok(await isNamed());
 });
 
 it("the warning goes with the file", async () => {

@@ -31,6 +31,9 @@ Some of the files share a cause.
 | [A libSQL replica kept a successful write to itself, and never synced again](clients7-replica-keeps-write-local.md) | acknowledged writes survive | fixed, from level 7 | "never stay in the replica" in `e2e/src/sync.test.ts`, and two tests of the mark in `SyncPlansTest` | each existing replica fetches one more page, and no program can write to a replica's file |
 | [The smaller findings of the builders' test](builders-smaller-findings.md) | Several | fixed | "is copied once by such a branch" and "gets the command line's numbers" in `e2e/src/end-users/calls.ts` | none |
 | [On Kubernetes, a retired signing key went on working](chart-retired-key-works-on.md) | A retired key ends its tokens | fixed | "a signing key that is retired in the admin pod stops working" in `e2e/src/kubernetes/chart.ts` | The admin pod can read the Secret that has the certificate authority's key. |
+| [A replaced region that reached its backup went on confirming writes](replaced-region-serves-on.md) | It stops within 4 s of reaching its backup's place | fixed | `RegionMarkersTest` | The sequencer lists the markers once, and puts one for each rehomed shard. |
+| [A new control node backed the catalog up to an unmounted folder, and a confirmed delete came back](new-control-backs-up-nowhere.md) | Nothing is backed up while the disk is not mounted | fixed | `BackupFoldersTest` | A new backup in a folder begins only once most hosts are up. |
+| [The status hid a drained node's set-aside copies, and called it safe to stop](drained-node-hides-set-aside.md) | The status warns until the file is deleted | fixed | "the warning outlasts a drain" in `e2e/src/set-aside.test.ts` | A drained node that is silent can hold a status up for a second. |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

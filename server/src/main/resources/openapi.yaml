@@ -3023,6 +3023,7 @@ components:
         - roles
         - state
         - reachable
+        - has_set_aside
         - release
         - newest_level
         - restart_obstacle
@@ -3039,6 +3040,9 @@ components:
           items: { type: string, enum: [edge, routing, host, control] }
         state: { type: string, enum: [active, draining, drained] }
         reachable: { type: boolean }
+        has_set_aside:
+          type: boolean
+          description: It has answered that its folder has a copy of a shard which may hold confirmed writes. A drained node is asked for this alone.
         release: { type: [string, "null"] }
         newest_level:
           type: [integer, "null"]

@@ -102,6 +102,14 @@ public final class Topology {
     return inService;
   }
 
+  /** The nodes that have no more work, but have not been forgotten. */
+  public List<Node> drained() {
+    return records.values().stream()
+        .filter(record -> record.getState() == NodeRecord.State.DRAINED)
+        .map(Node::of)
+        .toList();
+  }
+
   /** Every node that the fleet has ever had. */
   public Collection<NodeRecord> records() {
     return Collections.unmodifiableCollection(records.values());

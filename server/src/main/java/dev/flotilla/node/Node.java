@@ -9,10 +9,12 @@ import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.blob.MountPoint;
 import dev.flotilla.backup.blob.RealThreads;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.backup.restore.ShardLoads;
 import dev.flotilla.backup.restore.StoredEnds;
+import dev.flotilla.backup.upload.BackupFolders;
 import dev.flotilla.backup.upload.UploadSizes;
 import dev.flotilla.backup.upload.Uploaders;
 import dev.flotilla.control.store.JdbcCatalogStore;
@@ -222,9 +224,14 @@ public final class Node {
     if (self.has(Role.CONTROL)) {
       EmbeddedCatalog.adoptRestored(fleetPath.toAbsolutePath().resolveSibling(""));
     }
-    Path note = self.has(Role.CONTROL) ? dataDir.resolve("backup-folder") : null;
-    Backup backup = fleet.backup() == null ? null : fleet.backup().openForNode(fleet.id(), note);
-    Roles roles = onLoop(() -> startRoles(backup));
+    List<MountPoint> folders = new ArrayList<>();
+    Backup backup =
+        fleet.backup() == null
+            ? null
+            : fleet
+                .backup()
+                .openForNode(fleet.id(), dataDir.resolve("backup-folder"), folders::add);
+    Roles roles = onLoop(() -> startRoles(backup, folders));
     prepare.accept(roles);
     listen(self.port(), network::bind);
     shutdownSteps.add(roles::handOver);
@@ -286,7 +293,7 @@ public final class Node {
     loop.execute(() -> replicas.watchCpu(share::percent));
   }
 
-  private Roles startRoles(@Nullable Backup backup) {
+  private Roles startRoles(@Nullable Backup backup, List<MountPoint> folders) {
     Roles roles = Roles.start(context, services());
     roles.describeWith(this::describeRefusedPeers);
     Twins twins = new Twins(loop::nanoTime);
@@ -295,6 +302,11 @@ public final class Node {
     roles.port().ifPresent(port -> network.onPeerLost(port::onPeerLost));
     roles.describeWith(sqlite::describe);
     Threads threads = new RealThreads();
+    if (self.has(Role.HOST) || self.has(Role.CONTROL)) {
+      BackupFolders backupFolders = new BackupFolders(context, threads, folders);
+      backupFolders.start();
+      roles.describeWith(backupFolders::describe);
+    }
     roles
         .replicas()
         .ifPresent(it ->

@@ -204,9 +204,14 @@ final class ChartCommand {
         .valueStream()
         .filter(node ->
             leavers.contains(node.path("name").asText())
-                && !node.path("state").asText().equals("drained"))
+                && (!node.path("state").asText().equals("drained")
+                    || node.path("has_set_aside").asBoolean()))
         .findFirst()
-        .map(node -> node.path("name").asText() + " is draining");
+        .map(node ->
+            node.path("name").asText()
+                + (node.path("has_set_aside").asBoolean()
+                    ? " has set copies aside; salvage and delete them, since its volume is to go"
+                    : " is draining"));
   }
 
   /** A missing node if no edge gives it. */

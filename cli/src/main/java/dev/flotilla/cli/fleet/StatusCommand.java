@@ -50,7 +50,10 @@ public final class StatusCommand implements Callable<Integer> {
     String health = node.path("reachable").asBoolean() ? "up" : "DOWN";
     String duty = isSequencer ? ", sequencer" : "";
     return switch (node.path("state").asText()) {
-      case "drained" -> "drained, safe to stop";
+      case "drained" ->
+          node.path("has_set_aside").asBoolean()
+              ? "drained, but has copies to salvage"
+              : "drained, safe to stop";
       case "draining" -> health + duty + ", draining";
       default -> health + duty;
     };

@@ -71,11 +71,6 @@ public record Backup(
     }
   }
 
-  /** Whether the regions' places answer. Each is asked, so that each gets its fleet's folder. */
-  public boolean regionsAnswer() {
-    return regions.values().stream().filter(this::answers).count() == regions.size();
-  }
-
   private boolean answers(BlobStore place) {
     try {
       var _ = place.has(fleet, "catalog");

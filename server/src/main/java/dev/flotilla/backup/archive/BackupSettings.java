@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,14 +75,16 @@ public record BackupSettings(
   }
 
   /**
-   * The same, for its own nodes. A control node gives a file of its own: see {@link MountPoint}.
+   * The same, for its own nodes. Each place that is a folder is given to {@code onFolder}, and has
+   * its note in a file whose name starts as {@code note} does.
    */
-  public Backup openForNode(String fleet, @Nullable Path note) {
+  public Backup openForNode(String fleet, Path note, Consumer<MountPoint> onFolder) {
     return open(
         fleet,
-        (root, suffix) ->
-            new FolderStore(
-                root,
-                new MountPoint(root.resolve(fleet), note == null ? null : Path.of(note + suffix))));
+        (root, suffix) -> {
+          MountPoint place = new MountPoint(root.resolve(fleet), Path.of(note + suffix));
+          onFolder.accept(place);
+          return new FolderStore(root, place);
+        });
   }
 }

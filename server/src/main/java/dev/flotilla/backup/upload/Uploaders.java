@@ -55,6 +55,7 @@ public final class Uploaders {
   private final Threads threads;
   private final UploadServices services;
   private final LoopCalls onLoop;
+  private @Nullable RegionMarkers markers;
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
   private final Map<BackedUpLog, Running> running = new LinkedHashMap<>();
   private volatile int logs;
@@ -141,12 +142,8 @@ public final class Uploaders {
   }
 
   public void addCatalog(Control control) {
-    // A standby must know the place too, or it would take an unmounted disk for a new one.
-    threads.execute(() -> {
-      while (!backup.isInReach() || !backup.regionsAnswer()) {
-        threads.sleep(PAUSE_AFTER_FAILURE);
-      }
-    });
+    markers = new RegionMarkers(control, backup, onLoop);
+    repeat(RegionMarkers.PERIOD, markers::step);
     suppliers.add(() ->
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
@@ -180,6 +177,9 @@ public final class Uploaders {
 
   public void describe(NodeStatus.Builder status) {
     followLeadership();
+    if (markers != null) {
+      markers.describe(status);
+    }
     // One that has won its election has no uploader until it has committed an entry.
     long elected =
         status.getReplicasList().stream().filter(it -> it.getRole().equals("leader")).count();

@@ -67,6 +67,7 @@ final class Rehoming {
             : copies.consent();
     return copies
         .inNextEra(accepted, wallMillis)
+        .setLostRegion(order.getRegion())
         .clearMembers()
         .addAllMembers(members.stream().map(Node::name).toList())
         .clearWantedMembers()

@@ -34,6 +34,7 @@ import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.routing.Placements;
 import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Follow;
+import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.Suspect;
 import java.time.Duration;
 import java.util.Collection;
@@ -45,6 +46,9 @@ import java.util.concurrent.CompletableFuture;
 /** What can be asked about the fleet as a whole. */
 public final class Fleet {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
+
+  /** Most of those have been stopped, and must not hold every status up for long. */
+  private static final Duration DRAINED_TIMEOUT = Duration.ofSeconds(1);
 
   /** However many people watch, an edge asks no more than a thousand nodes a second. */
   private static final Duration PAUSE_FOR_EACH_NODE = Duration.ofMillis(1);
@@ -299,9 +303,18 @@ public final class Fleet {
     Topology topology = context.topology();
     List<String> nodes = topology.nodes().stream().map(Topology.Node::name).toList();
     CompletableFuture<List<Placement>> placements = placements();
+    CompletableFuture<Map<String, NodeStatus>> drained =
+        Futures.gather(
+            topology.drained().stream().map(Topology.Node::name).toList(),
+            node ->
+                context
+                    .network()
+                    .call(node, NodeCalls.STATUS, Empty.getDefaultInstance(), DRAINED_TIMEOUT));
     return nodePoll
         .ask(nodes, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
-        .thenCompose(answers -> context.offload(() -> new Reports(topology, answers)))
+        .thenCompose(answers ->
+            drained.thenCompose(
+                more -> context.offload(() -> new Reports(topology, answers, more))))
         .thenCompose(reports -> placements.thenCompose(shards -> statusOf(reports, shards)));
   }
 

@@ -62,6 +62,7 @@ public record FleetStatus(
       List<String> roles,
       String state,
       boolean reachable,
+      boolean hasSetAside,
       @Nullable String release,
       @Nullable Integer newestLevel,
       @Nullable String restartObstacle,

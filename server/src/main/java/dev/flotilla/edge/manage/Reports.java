@@ -4,7 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.common.base.Strings;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import dev.flotilla.edge.manage.FleetStatus.NodeState;
 import dev.flotilla.edge.manage.FleetStatus.ReplicaState;
 import dev.flotilla.edge.manage.FleetStatus.ShardState;
@@ -14,9 +17,9 @@ import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.storage.Shelf;
 import dev.flotilla.wire.backup.LogEnd;
 import dev.flotilla.wire.backup.LogEnds;
-import dev.flotilla.wire.catalog.NodeRecord;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.status.NodeStatus;
 import dev.flotilla.wire.status.ReplicaStatus;
@@ -43,8 +46,17 @@ final class Reports {
   /** By shard, and then by node. */
   private final Map<Integer, Map<String, ReplicaStatus>> replicas = new TreeMap<>();
 
-  /** {@code reports} lacks the nodes that did not answer. */
-  Reports(Topology topology, Map<String, NodeStatus> reports) {
+  /** By node, the warnings of copies that it has set aside. Those of drained nodes count too. */
+  private final ListMultimap<String, String> setAside = LinkedListMultimap.create();
+
+  /** Both maps lack the nodes that did not answer. */
+  Reports(Topology topology, Map<String, NodeStatus> reports, Map<String, NodeStatus> ofDrained) {
+    Stream.of(reports, ofDrained)
+        .flatMap(it -> it.entrySet().stream())
+        .forEach(report ->
+            report.getValue().getWarningsList().stream()
+                .filter(it -> it.startsWith(Shelf.FOLDER + "/"))
+                .forEach(it -> setAside.put(report.getKey(), it)));
     this.topology = topology;
     this.reports = reports;
     this.head = reports.values().stream().mapToLong(NodeStatus::getFeedSequence).max().orElse(0);
@@ -190,11 +202,7 @@ final class Reports {
   }
 
   private List<NodeState> nodes(Restarts restarts) {
-    Stream<Topology.Node> drained =
-        topology.records().stream()
-            .filter(record -> record.getState() == NodeRecord.State.DRAINED)
-            .map(Topology.Node::of);
-    return Stream.concat(topology.nodes().stream(), drained)
+    return Stream.concat(topology.nodes().stream(), topology.drained().stream())
         .map(node -> nodeState(node, restarts))
         .toList();
   }
@@ -211,7 +219,10 @@ final class Reports {
             .flatMap(report ->
                 report.getValue().getWarningsList().stream()
                     .map(it -> report.getKey() + ": " + it));
-    return Stream.concat(splitBackup().stream(), ofNodes).toList();
+    Stream<String> ofDrained =
+        topology.drained().stream()
+            .flatMap(node -> setAside.get(node.name()).stream().map(it -> node.name() + ": " + it));
+    return Streams.concat(splitBackup().stream(), ofNodes, ofDrained).toList();
   }
 
   /** Each node backs up the logs that it leads to the place in its own fleet file. */
@@ -313,6 +324,7 @@ final class Reports {
         node.roles().stream().sorted().map(Role::label).toList(),
         Ascii.toLowerCase(topology.state(node.name()).name()),
         report != null,
+        setAside.containsKey(node.name()),
         report == null ? null : report.getRelease(),
         report == null ? null : report.getNewestLevel(),
         restarts.obstacle(node.name()).orElse(null),

@@ -21,6 +21,7 @@ import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Date;
 import java.util.List;
 import java.util.Map;
@@ -72,13 +73,15 @@ class StoresTest {
     BackupSettings settings = BackupSettings.inFolder(root, null);
     Path note = machine.resolve("note");
     Point point = new Point(Point.position(1, 1), 1);
-    Archive host = settings.openForNode("fleet", null).placesOf(1000).forLeaderIn("region");
-    settings.openForNode("fleet", note).catalog().mark(point);
+    List<MountPoint> places = new ArrayList<>();
+    Archive host =
+        settings.openForNode("fleet", note, places::add).placesOf(1000).forLeaderIn("region");
+    places.getFirst().make();
     host.mark(point);
 
     Files.move(root, machine.resolve("disk"));
     Files.createDirectory(root);
-    Archive restarted = settings.openForNode("fleet", note).catalog();
+    Archive restarted = settings.openForNode("fleet", note, _ -> {}).catalog();
 
     assertThatThrownBy(() -> host.mark(point)).hasMessageContaining("mount its disk");
     assertThatThrownBy(() -> restarted.mark(point)).hasMessageContaining("mount its disk");

@@ -130,6 +130,6 @@ class FleetStatusTest {
   }
 
   private static FleetStatus status(List<Placement> shards, Map<String, NodeStatus> reports) {
-    return new Reports(TOPOLOGY, reports).status(shards, LogEnds.getDefaultInstance());
+    return new Reports(TOPOLOGY, reports, Map.of()).status(shards, LogEnds.getDefaultInstance());
   }
 }
