@@ -64,7 +64,11 @@ export async function transact(options: Options, queries: Query[]): Promise<Stat
     ...(keys ? [{ type: "execute", stmt: { sql: keys.text } }] : []),
     { type: "close" },
   ];
-  const results = resultsOf(await post(options, JSON.stringify({ requests }), writes));
+  // As D1 does, it takes half of a surrogate pair for U+FFFD. The edge would refuse it.
+  const body = JSON.stringify({ requests }, (_, value: unknown) =>
+    typeof value === "string" ? value.toWellFormed() : value,
+  );
+  const results = resultsOf(await post(options, body, writes));
   let next = 1;
   return scripts.map(({ statements }) => results.slice(next, (next += statements.length)));
 }

@@ -34,6 +34,7 @@ Some of the files share a cause.
 | [A replaced region that reached its backup went on confirming writes](replaced-region-serves-on.md) | It stops within 4 s of reaching its backup's place | fixed | `RegionMarkersTest` | The sequencer lists the markers once, and puts one for each rehomed shard. |
 | [A new control node backed the catalog up to an unmounted folder, and a confirmed delete came back](new-control-backs-up-nowhere.md) | Nothing is backed up while the disk is not mounted | fixed | `BackupFoldersTest` | A new backup in a folder begins only once most hosts are up. |
 | [The status hid a drained node's set-aside copies, and called it safe to stop](drained-node-hides-set-aside.md) | The status warns until the file is deleted | fixed | "the warning outlasts a drain" in `e2e/src/set-aside.test.ts` | A drained node that is silent can hold a status up for a second. |
+| [The D1 binding refused a text that was cut inside an emoji](d1-refuses-cut-emoji.md) | Your own queries stay as they are | fixed | "takes a text that was cut inside an emoji" in `e2e/src/d1/binding.ts` | none |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

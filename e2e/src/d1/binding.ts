@@ -35,6 +35,14 @@ describe("the D1 binding", () => {
     assert.equal(await db.prepare("SELECT count(*) AS n FROM t").first("n"), 2);
   });
 
+  it("takes a text that was cut inside an emoji", async () => {
+    const database = await cluster.newDatabase();
+    const db = d1({ url: database.url(), token: database.token });
+    const cut = "a\u{1F389}".slice(0, 2);
+    const both = db.prepare(`SELECT ? || '${cut}' AS text`).bind(cut);
+    assert.equal(await both.first("text"), "a\uFFFDa\uFFFD");
+  });
+
   it("loses no update among batches that read and then write", async () => {
     const database = await cluster.newDatabase();
     const db = d1({ url: database.url().replace(/\/$/, ""), token: database.token });

@@ -5,9 +5,9 @@ import dev.flotilla.pages.PageReader;
 import dev.flotilla.transfer.FileHeader;
 import dev.flotilla.wire.pages.Revision;
 import java.io.BufferedOutputStream;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** Writes one revision of a database as a SQLite file. */
@@ -17,7 +17,8 @@ final class RevisionFile {
   private RevisionFile() {}
 
   static void write(PageReader reader, Revision revision, Path file) throws IOException {
-    try (OutputStream output = new BufferedOutputStream(Files.newOutputStream(file))) {
+    try (FileOutputStream disk = new FileOutputStream(file.toFile())) {
+      OutputStream output = new BufferedOutputStream(disk);
       if (revision.getPageCount() == 0) {
         output.write(FileHeader.emptyDatabase());
       }
@@ -27,6 +28,8 @@ final class RevisionFile {
           output.write(page.bytes());
         }
       }
+      output.flush();
+      disk.getFD().sync(); // Its source may be deleted next.
     }
   }
 }
