@@ -89,6 +89,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Transactions larger than memory](large-transactions.md)
 - [Never taking back a published commit](staged-commits.md)
 - [Logging a request whole or not at all](whole-requests.md)
+- [Is a request still wanted?](still-wanted.md)
 - [Checking stored columns at the write](stored-columns.md)
 - [Learning what a statement really opens](what-a-statement-opens.md)
 - [LIKE and GLOB on blobs, and SQLite's compile options](patterns-on-blobs.md)

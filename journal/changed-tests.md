@@ -555,3 +555,9 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `e2e/known/pull-loses-unsent-change.mjs` | It rebuilds the table in several commits, since its `DROP COLUMN` is now refused. It has the same three cases. |
 | `MisledClientsTest.anInsertThatAddsNoRowCountsAsItsFirst` | It demanded the 0 that its neighbour called a bug. One test now demands the refusal. |
 | "for pushed pages" in `e2e/src/sync.test.ts` | An offline replica can no longer write, so the test demands that error, and sends the push itself. |
+
+## Requests that have waited
+
+| Test | Change |
+|---|---|
+| Two tests of `SocketTest`, and `DeliveryTest.anAttemptThatIsBeingSettledIsVouchedForButNotAwaited` | They leave the edge's clock, a new field, out of the answer that they compare. |

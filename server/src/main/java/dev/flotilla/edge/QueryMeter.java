@@ -36,8 +36,11 @@ final class QueryMeter {
     return recent.onStart(tenant, nowNanos);
   }
 
-  void onAnswer(int query) {
-    waits.record(recent.onEnd(query, loop.nanoTime()), TimeUnit.NANOSECONDS);
+  /** Gives how long it took, in nanoseconds. */
+  long onAnswer(int query) {
+    long tookNanos = recent.onEnd(query, loop.nanoTime());
+    waits.record(tookNanos, TimeUnit.NANOSECONDS);
+    return tookNanos;
   }
 
   /** For any thread. */
@@ -47,7 +50,7 @@ final class QueryMeter {
 
   /** A caller's own mistakes say nothing about the fleet. */
   void onFailure(int query, Failure failure) {
-    onAnswer(query);
+    var _ = onAnswer(query);
     int status = failure.code().httpStatus();
     if (status == 429) {
       refused.increment();

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.object.Request.Mode;
+import dev.flotilla.object.client.ClientDoubt;
 import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.object.port.UsageGate;
 import dev.flotilla.object.session.OpenDatabase;
@@ -82,19 +83,28 @@ final class ActiveRequests {
     long nowNanos = node.loop.nanoTime();
     long deadlineNanos = nowNanos + MILLISECONDS.toNanos(runningMillis);
     Permit permit = new Permit(database, node.loop);
+    ClientDoubt client = node.edges.doubtAbout(call, nowNanos);
     MemoryTab tab = node.memoryGuard.newTab();
     tab.chargeTo(database.namedTenant);
     if (stream != null && stream.connection != null) {
       Request request =
           new Request(
-              call, stream.connection, permit, tab, Mode.PIECEMEAL, nowNanos, deadlineNanos);
+              call,
+              stream.connection,
+              permit,
+              tab,
+              client,
+              Mode.PIECEMEAL,
+              nowNanos,
+              deadlineNanos);
       request.dependOn(stream.unshownVersion);
       return request;
     }
     boolean isShortOfTime = runningMillis < limitMillis;
     Mode mode = isShortOfTime ? Mode.RESTARTABLE_WHOLE : Mode.RESTARTABLE;
     ReadWriteSession connection = drafted != null ? drafted : node.connections.take(database);
-    Request request = new Request(call, connection, permit, tab, mode, nowNanos, deadlineNanos);
+    Request request =
+        new Request(call, connection, permit, tab, client, mode, nowNanos, deadlineNanos);
     if (stream != null) {
       request.carried = stream.state;
       request.turn = Batons.turnOf(call.baton);

@@ -32,8 +32,8 @@ import org.jspecify.annotations.Nullable;
 final class CommitStage {
   /** A listener is told of no outcome from within {@link #submit}. */
   interface Listener {
-    /** Completes later, and fails unless the request's client is seen to wait. */
-    CompletableFuture<?> lookForClient(Request request);
+    /** See {@link ClientWatch#hold}. */
+    @Nullable CompletableFuture<?> holdForEdge(Request request);
 
     /** The last of the request's staged commits has been published. */
     void onPublished(Request request);
@@ -66,8 +66,11 @@ final class CommitStage {
   /** The bytes of those that were large. */
   private long largeBytes;
 
-  /** The next entry is being read from its file, or dated. */
+  /** The next entry is being read from its file, or dated, or its edge is being asked. */
   private boolean paused;
+
+  /** Set for the one task in which a commit goes on after that edge's word. */
+  private boolean isVouchedFor;
 
   /** The next entry's, if it is large. */
   private @Nullable CompletableFuture<Void> turn;
@@ -98,7 +101,6 @@ final class CommitStage {
    */
   void submit(Request request, List<Commit> made) {
     checkState(isEmpty(), "a commit was made while another was staged");
-    boolean hadWritten = request.hasWritten();
     for (int i = 0; i < made.size(); i++) {
       Commit commit = made.get(i);
       database.lock.onSubmitted(commit);
@@ -110,11 +112,6 @@ final class CommitStage {
           request.hasWritten()
               ? ReceiptWriter.attach(last, request, commit.keys(), hasAnswer)
               : last.command());
-    }
-    if (!hadWritten
-        && request.hasWritten()
-        && request.client.needsLook(context.loop().nanoTime())) {
-      pauseFor(listener.lookForClient(request), _ -> {});
     }
     send(request);
     if (!isEmpty()) {
@@ -186,7 +183,7 @@ final class CommitStage {
         pauseFor(
             database.shard.settled(commit.time()),
             time -> commits.set(0, commit.at(time.plusMillis(1))));
-      } else {
+      } else if (!commit.isTenants() || isWanted(request)) {
         if (spill != null) {
           database.shard.releaseDisk(this);
         }
@@ -199,6 +196,15 @@ final class CommitStage {
         log.publish(commits.removeFirst(), commit.date(lastEntries.removeFirst()));
       }
     }
+  }
+
+  /** Asked just before a commit is published, so that it covers every wait. */
+  private boolean isWanted(Request request) {
+    CompletableFuture<?> hold = isVouchedFor ? null : listener.holdForEdge(request);
+    if (hold != null) {
+      pauseFor(hold, _ -> isVouchedFor = true);
+    }
+    return hold == null;
   }
 
   private boolean hasTurn(Request request, int bytes) {
@@ -243,6 +249,7 @@ final class CommitStage {
           if (!isEmpty()) {
             onResult.accept(result);
             resume();
+            isVouchedFor = false;
           }
         },
         failure -> {

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import dev.flotilla.change.TableChanges;
 import dev.flotilla.limits.guard.MemoryGuard;
+import dev.flotilla.object.client.ClientDoubt.Need;
 import dev.flotilla.object.port.Activity;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.object.port.RequestShares;
@@ -376,8 +377,9 @@ public final class DatabaseObject {
     }
 
     @Override
-    public CompletableFuture<?> lookForClient(Request request) {
-      return node.watchdog.lookForClient(request, engine.writers.waiting());
+    public @Nullable CompletableFuture<?> holdForEdge(Request request) {
+      Need need = engine.hasPublished(request) ? Need.TOKEN : Need.CLIENT;
+      return node.resources.clients.hold(request, engine, need);
     }
 
     @Override

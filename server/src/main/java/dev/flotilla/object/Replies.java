@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.object.RequestState.Finished;
+import dev.flotilla.object.client.ClientDoubt.Need;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.session.StoredView;
 import dev.flotilla.protocol.AnswerDigest;
@@ -18,6 +19,7 @@ import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.wire.move.IdleStream;
 import dev.flotilla.wire.shard.Answer;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Ends an object's requests. An answer that the output gate has released leaves once it is certain
@@ -56,9 +58,28 @@ final class Replies {
           database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)),
           _ -> reply.onDone(),
           reply::onFailed);
-    } else {
+    } else if (request.hasWritten()) {
       confirmInTime(request);
+    } else {
+      confirmIfWanted(request);
     }
+  }
+
+  private void confirmIfWanted(Request request) {
+    CompletableFuture<Void> hold = node.clients.hold(request, engine, Need.TOKEN);
+    if (hold == null) {
+      confirm(request);
+      return;
+    }
+    Futures.on(
+        node.loop,
+        hold,
+        _ -> {
+          if (!request.hasEnded()) {
+            confirm(request);
+          }
+        },
+        new ProvenReply(request)::onFailed);
   }
 
   /**
@@ -119,8 +140,7 @@ final class Replies {
 
   /** See {@link OpenDatabase#nextTime}. */
   private void confirmInTime(Request request) {
-    if (!request.hasWritten()
-        || database.pages.stored().revision.getTimeMillis() != database.nextTime().latestMillis()) {
+    if (database.pages.stored().revision.getTimeMillis() != database.nextTime().latestMillis()) {
       confirm(request);
       return;
     }

@@ -11,6 +11,7 @@ import dev.flotilla.object.RequestState.Finished;
 import dev.flotilla.object.RequestState.OnWorker;
 import dev.flotilla.object.RequestState.Parked;
 import dev.flotilla.object.RequestState.Ready;
+import dev.flotilla.object.client.ClientDoubt;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.object.port.Turn;
 import dev.flotilla.object.session.ReadWriteSession;
@@ -87,6 +88,9 @@ final class Request {
   @Nullable Request older;
   @Nullable Request newer;
 
+  /** Set while the {@link ClientWatch} asks its edge about it. */
+  ClientWatch.@Nullable Case inquiry;
+
   /** Whether its session has begun the pipeline, and has not been rewound since. */
   boolean started;
 
@@ -150,13 +154,14 @@ final class Request {
       ReadWriteSession connection,
       Permit permit,
       MemoryTab tab,
+      ClientDoubt client,
       Mode mode,
       long admittedNanos,
       long deadlineNanos) {
     this.permit = permit;
     this.tab = tab;
     this.mode = mode;
-    this.client = new ClientDoubt(admittedNanos, call.isClientInDoubt);
+    this.client = client;
     this.admittedNanos = admittedNanos;
     this.call = call;
     this.connection = connection;

@@ -7,10 +7,13 @@ import static java.util.stream.Collectors.toList;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.protobuf.Empty;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.runtime.Caches;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.runtime.Loop;
 import dev.flotilla.transport.Network;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
@@ -26,27 +29,34 @@ import java.util.concurrent.CompletableFuture;
  * the edge whose attempt it has passed on as a {@link Detours detour}.
  */
 public final class EdgeInquiries {
+  /** What an edge knows of an attempt. */
+  public enum Verdict {
+    /** Its client waits, and its token is good. */
+    AWAITED,
+    /** The same, but its client could have hung up unnoticed. */
+    UNSURE,
+    /** Its client waits, and the edge is finding out whether its token has been rotated. */
+    TOKEN_IN_DOUBT,
+    /** Its token is good, but its client has gone, or the edge is settling it. */
+    UNAWAITED,
+    /** Its token has been rotated or has expired. */
+    REVOKED,
+    /** The edge has given it up. */
+    UNKNOWN
+  }
+
   /** This node's edge. */
   public interface Edge {
     /** Whether the attempt was made since this edge's process started, and by this edge. */
     boolean hasMade(Attempt attempt);
 
-    /** Whether the attempt's client still waits. */
-    boolean awaits(Attempt attempt);
-
-    /** Whether its client could have hung up unnoticed. */
-    boolean isUnsure(Attempt attempt);
+    /** Of one that it has made. */
+    Verdict judge(Attempt attempt);
 
     /**
      * Looks for its client, and gives false if that is not seen. It completes on the node's loop.
      */
     CompletableFuture<Boolean> checkClient(Attempt attempt);
-
-    /** Whether the attempt's token has been rotated or has expired. */
-    boolean isRevoked(Attempt attempt);
-
-    /** Whether it still has the attempt, and so would notice that. */
-    boolean knows(Attempt attempt);
 
     /** The attempt has kept a worker for long. */
     void onHeavy(Attempt attempt);
@@ -56,6 +66,10 @@ public final class EdgeInquiries {
   private static final Duration TIMEOUT = Duration.ofSeconds(1);
   private static final String HERE = "";
 
+  /** By which this node's edge dates its queries. */
+  public final NodeClock clock;
+
+  private final Loop loop;
   private final Network network;
 
   /** By an edge's id, the node that it runs on. */
@@ -64,8 +78,10 @@ public final class EdgeInquiries {
   /** The node's edge, and the sender of its jobs' requests. */
   private final List<Edge> own = new ArrayList<>();
 
-  EdgeInquiries(Network network) {
-    this.network = network;
+  EdgeInquiries(NodeContext context) {
+    this.loop = context.loop();
+    this.network = context.network();
+    this.clock = new NodeClock(loop);
     network.serve(EdgeCalls.AWAITED, (_, asked) -> awaited(asked));
     network.serve(EdgeCalls.RUNS, (_, attempt) -> answerRuns(attempt));
     network.listen(EdgeCalls.HEAVY, (_, told) -> byNode(told).forEach(this::tellHeavy));
@@ -113,21 +129,25 @@ public final class EdgeInquiries {
     return Futures.all(answers).thenApply(_ -> awaited.build());
   }
 
-  /** An edge that does not answer could not pass a reply on either. */
   private CompletableFuture<Attempts> ask(
       String node, List<Attempt> attempts, boolean checkClients) {
     if (!node.equals(HERE)) {
       Attempts question = of(attempts).toBuilder().setCheckClients(checkClients).build();
       return network
           .call(node, EdgeCalls.AWAITED, question, TIMEOUT)
-          .exceptionally(_ -> Attempts.getDefaultInstance());
+          .exceptionally(_ -> Attempts.newBuilder().addAllUnanswered(attempts).build());
     }
+    // What an edge's code throws fails this question alone, and the host asks again.
+    return completedFuture(attempts)
+        .thenCompose(_ -> checkClients ? findSeen(attempts) : completedFuture(attempts))
+        .thenApply(this::answerHere);
+  }
+
+  private CompletableFuture<List<Attempt>> findSeen(List<Attempt> attempts) {
     List<CompletableFuture<?>> checks = new ArrayList<>();
     List<Attempt> seen = new ArrayList<>(attempts);
-    if (checkClients) {
-      own.forEach(edge -> attempts.forEach(attempt -> checks.add(check(edge, attempt, seen))));
-    }
-    return Futures.all(checks).thenApply(_ -> answerHere(seen));
+    own.forEach(edge -> attempts.forEach(attempt -> checks.add(check(edge, attempt, seen))));
+    return Futures.all(checks).thenApply(_ -> seen);
   }
 
   private static CompletableFuture<?> check(Edge edge, Attempt attempt, List<Attempt> seen) {
@@ -135,20 +155,27 @@ public final class EdgeInquiries {
   }
 
   private Attempts answerHere(List<Attempt> attempts) {
-    Attempts.Builder answer = Attempts.newBuilder();
+    Attempts.Builder answer = Attempts.newBuilder().setClock(clock.at(loop.nanoTime()));
     for (Attempt attempt : attempts) {
-      if (own.stream().anyMatch(edge -> edge.awaits(attempt))) {
-        answer.addAttempts(attempt);
-        if (own.stream().anyMatch(edge -> edge.isUnsure(attempt))) {
-          answer.addUnsure(attempt);
-        }
-      } else if (own.stream().anyMatch(edge -> edge.isRevoked(attempt))) {
-        answer.addRevoked(attempt);
-      } else if (own.stream().anyMatch(edge -> edge.knows(attempt))) {
-        answer.addVouchedFor(attempt);
+      switch (judge(attempt)) {
+        case AWAITED -> answer.addAttempts(attempt);
+        case UNSURE -> answer.addAttempts(attempt).addUnsure(attempt);
+        case TOKEN_IN_DOUBT -> answer.addAttempts(attempt).addUnanswered(attempt);
+        case UNAWAITED -> answer.addVouchedFor(attempt);
+        case REVOKED -> answer.addRevoked(attempt);
+        case UNKNOWN -> {}
       }
     }
     return answer.build();
+  }
+
+  private Verdict judge(Attempt attempt) {
+    for (Edge edge : own) {
+      if (edge.hasMade(attempt)) {
+        return edge.judge(attempt);
+      }
+    }
+    return Verdict.UNKNOWN;
   }
 
   private void tellHeavy(String node, List<Attempt> attempts) {

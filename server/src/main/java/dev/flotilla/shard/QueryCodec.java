@@ -43,6 +43,9 @@ public final class QueryCodec {
     if (call.isClientInDoubt) {
       WireWriter.number(out, Query.CLIENT_IN_DOUBT_FIELD_NUMBER, 1);
     }
+    if (call.sentAt != 0) {
+      WireWriter.fixed(out, Query.SENT_AT_FIELD_NUMBER, call.sentAt);
+    }
     if (call.leaderAck.getTerm() != 0) {
       write(out, Query.LEADER_ACK_FIELD_NUMBER, call.leaderAck);
     }
@@ -66,6 +69,7 @@ public final class QueryCodec {
     call.era = 0;
     call.endsWithEdge = false;
     call.isClientInDoubt = false;
+    call.sentAt = 0;
     call.leaderAck = LeaderAck.getDefaultInstance();
     int requestsEnd = 0;
     try {
@@ -82,6 +86,7 @@ public final class QueryCodec {
           case Query.ERA_FIELD_NUMBER -> call.era = (int) query.number();
           case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
           case Query.CLIENT_IN_DOUBT_FIELD_NUMBER -> call.isClientInDoubt = query.number() != 0;
+          case Query.SENT_AT_FIELD_NUMBER -> call.sentAt = query.number();
           case Query.LEADER_ACK_FIELD_NUMBER -> call.leaderAck = parse(LeaderAck.parser());
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}

@@ -3,6 +3,7 @@ package dev.flotilla.shard;
 import static java.util.Objects.requireNonNull;
 
 import dev.flotilla.limits.QueryScheduler;
+import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.protocol.ReadCalls;
@@ -30,13 +31,16 @@ final class QueryEntrance {
   private final Line node;
   private final QueryCall.Reader reader;
   private final QueryCall.Handler host;
+  private final NodeClock clock;
   private final QueryCodec codec = new QueryCodec();
   private final Pool<Remote> pool = new Pool<>(Remote::new);
 
   /** Null on the node's loop. */
   private final @Nullable Bridge bridge;
 
-  QueryEntrance(Line own, Line node, QueryCall.Reader reader, QueryCall.Handler host) {
+  QueryEntrance(
+      Line own, Line node, QueryCall.Reader reader, QueryCall.Handler host, NodeClock clock) {
+    this.clock = clock;
     this.own = own;
     this.node = node;
     this.reader = reader;
@@ -53,6 +57,10 @@ final class QueryEntrance {
       throws IOException {
     Remote call = pool.take();
     codec.read(from, request, call);
+    if (call.sentAt == 0 && !mayUseCopy) {
+      // An edge of level 6 does not date its queries, so only their waits here are known.
+      call.sentAt = clock.at(own.loop.nanoTime());
+    }
     call.replies = replies;
     call.tag = tag;
     call.mayUseCopy = mayUseCopy;

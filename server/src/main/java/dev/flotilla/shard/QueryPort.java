@@ -54,7 +54,7 @@ public final class QueryPort {
   public QueryPort(NodeContext context) {
     this.context = context;
     this.scheduler = new QueryScheduler(context.loop());
-    this.inquiries = new EdgeInquiries(context.network());
+    this.inquiries = new EdgeInquiries(context);
     this.entrance = entrance(new Line(context.loop(), scheduler), call -> reader.tryRead(call));
   }
 
@@ -157,6 +157,10 @@ public final class QueryPort {
 
   private QueryEntrance entrance(Line line, QueryCall.Reader itsReader) {
     return new QueryEntrance(
-        line, new Line(context.loop(), scheduler), itsReader, call -> host.handle(call));
+        line,
+        new Line(context.loop(), scheduler),
+        itsReader,
+        call -> host.handle(call),
+        inquiries.clock);
   }
 }

@@ -15,6 +15,7 @@ import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.protocol.RoutingCalls;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.raft.core.Tuning;
@@ -70,6 +71,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
@@ -95,6 +97,11 @@ public final class HostRig {
   public final List<Attempt> lookedFor = new ArrayList<>();
 
   public Duration lookTime = Duration.ZERO;
+
+  /** What becomes of the edge's answer to each question about its clients. */
+  public UnaryOperator<CompletableFuture<Attempts>> onQuestion = answer -> answer;
+
+  private final NodeClock edgeClock;
 
   /** One whose client has gone, or whose token is dead. */
   public boolean edgeHasRestarted;
@@ -178,7 +185,10 @@ public final class HostRig {
     test.network()
         .serve(
             EdgeCalls.AWAITED,
-            (_, asked) -> asked.getCheckClients() ? look(asked) : completedFuture(awaited(asked)));
+            (_, asked) ->
+                onQuestion.apply(
+                    asked.getCheckClients() ? look(asked) : completedFuture(awaited(asked))));
+    edgeClock = new NodeClock(test.loop());
     client = new ShardClient(test, new Everywhere());
     found(SHARD);
     found(OTHER_SHARD);
@@ -279,6 +289,11 @@ public final class HostRig {
   public Query.Builder query(Database database, String... statements) {
     return open(database, statements)
         .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()));
+  }
+
+  /** What the edge's clock reads. */
+  public long edgeTime() {
+    return edgeClock.at(world.context("test").loop().nanoTime());
   }
 
   public CompletableFuture<Answer> send(Query.Builder query) {
@@ -429,6 +444,7 @@ public final class HostRig {
       return Attempts.getDefaultInstance();
     }
     return Attempts.newBuilder()
+        .setClock(edgeTime())
         .addAllUnsure(isEdgeUnsure ? asked.getAttemptsList() : List.of())
         .addAllVouchedFor(asked.getAttemptsList())
         .addAllAttempts(

@@ -2,8 +2,9 @@ package dev.flotilla.edge.query;
 
 import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.fleet.NodeContext;
-import dev.flotilla.runtime.Failure;
+import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.shard.EdgeInquiries.Verdict;
 import dev.flotilla.shard.QueryPort;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.wire.shard.Attempt;
@@ -37,6 +38,7 @@ public final class Deliveries implements EdgeInquiries.Edge {
 
   final Counter settlements;
   final long edge;
+  final NodeClock clock;
 
   /** Within which a query must be answered, however many routes it is sent along. */
   final long timeoutNanos;
@@ -47,16 +49,17 @@ public final class Deliveries implements EdgeInquiries.Edge {
   /** One count for all loops, since a fence bars all of an edge's earlier numbers. */
   private final AtomicLong lastNumber = new AtomicLong();
 
-  private final Function<Access, @Nullable Failure> revocation;
+  private final Function<Access, CompletableFuture<Void>> checkToken;
   private boolean sweeping;
 
-  /** {@code revocation} says why a token is no longer good, or gives null. */
+  /** See {@link Queries#checkToken}. */
   Deliveries(
       NodeContext context,
       ShardClient shards,
       QueryPort port,
-      Function<Access, @Nullable Failure> revocation) {
-    this.revocation = revocation;
+      Function<Access, CompletableFuture<Void>> checkToken) {
+    this.checkToken = checkToken;
+    this.clock = port.inquiries().clock;
     this.context = context;
     this.shards = shards;
     this.port = port;
@@ -111,35 +114,29 @@ public final class Deliveries implements EdgeInquiries.Edge {
   }
 
   @Override
-  public boolean awaits(Attempt attempt) {
+  public Verdict judge(Attempt attempt) {
     SentAttempt sent = find(attempt);
-    return sent != null && sent.isOpen && sent.client.isAwaited() && !isRevoked(attempt);
-  }
-
-  @Override
-  public boolean isUnsure(Attempt attempt) {
-    return hangUpCheckOf(attempt).isNeeded();
+    if (sent == null) {
+      return Verdict.UNKNOWN;
+    }
+    CompletableFuture<Void> token = checkToken.apply(sent.access);
+    if (Queries.revocationIn(token) != null) {
+      return Verdict.REVOKED;
+    }
+    if (!sent.isOpen || !sent.client.isAwaited()) {
+      return Verdict.UNAWAITED;
+    }
+    if (!token.isDone()) {
+      return Verdict.TOKEN_IN_DOUBT;
+    }
+    return sent.client.hangUpCheck().isNeeded() ? Verdict.UNSURE : Verdict.AWAITED;
   }
 
   @Override
   public CompletableFuture<Boolean> checkClient(Attempt attempt) {
-    return hangUpCheckOf(attempt).run().whenCompleteAsync((_, _) -> {}, context.loop());
-  }
-
-  private HangUpCheck hangUpCheckOf(Attempt attempt) {
     SentAttempt sent = find(attempt);
-    return sent == null ? HangUpCheck.NONE : sent.client.hangUpCheck();
-  }
-
-  @Override
-  public boolean isRevoked(Attempt attempt) {
-    SentAttempt sent = find(attempt);
-    return sent != null && revocation.apply(sent.access) != null;
-  }
-
-  @Override
-  public boolean knows(Attempt attempt) {
-    return find(attempt) != null;
+    HangUpCheck check = sent == null ? HangUpCheck.NONE : sent.client.hangUpCheck();
+    return check.run().whenCompleteAsync((_, _) -> {}, context.loop());
   }
 
   @Override

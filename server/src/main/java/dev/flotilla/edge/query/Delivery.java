@@ -228,6 +228,7 @@ final class Delivery extends SentQuery {
 
   private void address(String member, long leftNanos) {
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
+    sentAt = deliveries.clock.at(deadlineNanos - leftNanos);
     host = member;
     sent = null;
     era = knownEra();

@@ -63,9 +63,13 @@ final class LoneRead extends SentQuery {
     return host.equals(edgeNode) && reader.tryRead(this);
   }
 
+  boolean isLoneRead() {
+    return PEEKS.get().isLoneRead(this);
+  }
+
   /** Whether another node's host has been chosen, and could answer the pipeline. */
   boolean goesElsewhere() {
-    return !host.equals(edgeNode) && PEEKS.get().isLoneRead(this);
+    return !host.equals(edgeNode) && isLoneRead();
   }
 
   /** True if it {@link #goesElsewhere}, and is sent there. For the node's loop. */

@@ -105,7 +105,7 @@ public final class Queries {
     this.tokens = tokens;
     this.locator = locator;
     this.accounts = accounts;
-    this.deliveries = new Deliveries(context, shards, port, this::revocation);
+    this.deliveries = new Deliveries(context, shards, port, this::checkToken);
   }
 
   /** A pipeline that only closes its stream. */
@@ -242,6 +242,11 @@ public final class Queries {
         || (group != null && isRotated(access, group));
   }
 
+  /** Whether it is known with no call that a token is good. Any thread may ask. */
+  public boolean isVouchedFor(Access access) {
+    return !access.hasExpired() && readyRoute(access) != null;
+  }
+
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
   public <T> CompletableFuture<T> onObject(
       Access access, Function<Route, CompletableFuture<T>> attempt) {
@@ -277,7 +282,10 @@ public final class Queries {
 
   /** For a query that waits. Null unless it is known that its token would now be refused. */
   @Nullable Failure revocation(Access access) {
-    CompletableFuture<Void> check = checkToken(access);
+    return revocationIn(checkToken(access));
+  }
+
+  static @Nullable Failure revocationIn(CompletableFuture<Void> check) {
     Failure failure = check.isCompletedExceptionally() ? Failure.of(check.exceptionNow()) : null;
     return failure != null
             && (failure.code() == Code.UNAUTHORIZED || failure.code() == Code.FORBIDDEN)

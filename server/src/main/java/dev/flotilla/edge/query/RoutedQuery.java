@@ -94,6 +94,11 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     }
   }
 
+  /** Whether a host may have answered it outside its object. */
+  public boolean isLoneRead() {
+    return read.isLoneRead();
+  }
+
   /** False if a host may still look at it, or at its requests. */
   public boolean isReusable() {
     return delivery.isReusable();

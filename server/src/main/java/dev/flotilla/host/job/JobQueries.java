@@ -9,6 +9,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.EdgeInquiries;
+import dev.flotilla.shard.EdgeInquiries.Verdict;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.job.RunJob;
 import dev.flotilla.wire.shard.Attempt;
@@ -73,28 +74,13 @@ final class JobQueries implements EdgeInquiries.Edge {
   }
 
   @Override
-  public boolean awaits(Attempt attempt) {
-    return hasMade(attempt);
-  }
-
-  @Override
-  public boolean knows(Attempt attempt) {
-    return hasMade(attempt);
-  }
-
-  @Override
-  public boolean isUnsure(Attempt attempt) {
-    return false;
+  public Verdict judge(Attempt attempt) {
+    return Verdict.AWAITED;
   }
 
   @Override
   public CompletableFuture<Boolean> checkClient(Attempt attempt) {
     return completedFuture(true);
-  }
-
-  @Override
-  public boolean isRevoked(Attempt attempt) {
-    return false;
   }
 
   @Override

@@ -11,33 +11,22 @@ import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.port.ReadSource;
 import dev.flotilla.object.port.RequestShares;
-import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
-import dev.flotilla.transport.Network;
 import dev.flotilla.wire.catalog.Database;
-import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.Grant;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
 public final class QueryGates implements QueryCall.Handler {
-  /** After a longer wait, a query's edge is asked whether it is still to run. */
-  private static final long PROMPT_NANOS = Duration.ofMillis(50).toNanos();
-
-  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
-
   private final Loop loop;
-  private final Network network;
   private final Store store;
   private final RequestShares requests;
   private final Quarantine quarantine;
@@ -47,7 +36,6 @@ public final class QueryGates implements QueryCall.Handler {
 
   public QueryGates(Services services, LocalLeaders<Leadership> leaders) {
     this.loop = services.context().loop();
-    this.network = services.context().network();
     this.store = services.context().store();
     this.requests = services.awake().requests();
     this.quarantine = services.quarantine();
@@ -169,30 +157,7 @@ public final class QueryGates implements QueryCall.Handler {
   }
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasWaited) {
-    long sinceNanos = loop.nanoTime();
-    Futures.on(loop, wait, _ -> handleAfterWait(call, sinceNanos, hasWaited), call::fail);
-  }
-
-  /** Only its edge knows if its client has hung up meanwhile, or its group's tokens are rotated. */
-  private void handleAfterWait(QueryCall call, long sinceNanos, boolean hasWaited) {
-    if (loop.nanoTime() - sinceNanos < PROMPT_NANOS || call.edgeNode.isEmpty()) {
-      handle(call, hasWaited);
-      return;
-    }
-    Attempts question = Attempts.newBuilder().addAttempts(call.toAttempt()).build();
-    Futures.on(
-        loop,
-        requests.duringMore(
-            call, network.call(call.edgeNode, EdgeCalls.AWAITED, question, ASK_TIMEOUT)),
-        awaited -> {
-          if (awaited.getAttemptsCount() > 0) {
-            call.isClientInDoubt = awaited.getUnsureCount() > 0;
-            handle(call, hasWaited);
-          } else {
-            call.fail(Code.UNAVAILABLE.because("a request that waited lost touch with its client"));
-          }
-        },
-        _ -> call.fail(Code.FENCED.because("the request's edge was out of reach after its wait")));
+    Futures.on(loop, wait, _ -> handle(call, hasWaited), call::fail);
   }
 
   /**
@@ -203,7 +168,6 @@ public final class QueryGates implements QueryCall.Handler {
   private void follow(
       QueryCall repeat, CompletableFuture<ByteString> first, DatabaseObject object) {
     boolean isTwin = object.repeats().joinTwin(repeat);
-    long sinceNanos = loop.nanoTime();
     Futures.on(
         loop,
         first,
@@ -214,14 +178,14 @@ public final class QueryGates implements QueryCall.Handler {
               && admitsRead(repeat.grant, object.database())) {
             repeat.succeed(new Buffer().put(answer));
           } else {
-            handleAfterWait(repeat, sinceNanos, /* hasWaited= */ false);
+            handle(repeat, /* hasWaited= */ false);
           }
         },
         failure -> {
           if (failure.mayHaveApplied()) {
             repeat.fail(failure);
           } else {
-            handleAfterWait(repeat, sinceNanos, /* hasWaited= */ false);
+            handle(repeat, /* hasWaited= */ false);
           }
         });
   }

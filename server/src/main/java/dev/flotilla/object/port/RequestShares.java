@@ -45,11 +45,7 @@ public final class RequestShares {
     if (refusal != null) {
       throw refusal;
     }
-    return duringMore(call, wait.get());
-  }
-
-  /** The same for the end of such a wait, which is not refused. */
-  public <T> CompletableFuture<T> duringMore(QueryCall call, CompletableFuture<T> waited) {
+    CompletableFuture<T> waited = wait.get();
     Tenant tenant = call.tenant();
     long sinceNanos = clock.nanoTime();
     int weight = draw(tenant, call.requests.size());

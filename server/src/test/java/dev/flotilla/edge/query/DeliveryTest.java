@@ -117,7 +117,9 @@ class DeliveryTest {
                 .thenAccept(answers::add);
 
     assertThat(send().receive().status()).isEqualTo(200);
-    assertThat(answers).containsExactly(Attempts.newBuilder().addAllVouchedFor(settled).build());
+    assertThat(answers)
+        .map(it -> it.toBuilder().clearClock().build())
+        .containsExactly(Attempts.newBuilder().addAllVouchedFor(settled).build());
   }
 
   @Test
@@ -174,6 +176,61 @@ class DeliveryTest {
 
     assertThat(peers.queries).hasSize(2);
     assertThat(peers.queries.getLast().getClientInDoubt()).isTrue();
+  }
+
+  @Test
+  void eachSendingIsDatedByTheClockThatTheEdgesAnswersShow() {
+    Wire wire = send();
+    wire.runFor(Duration.ofSeconds(3));
+
+    long ageNanos =
+        ask(Attempts.newBuilder().addAttempts(peers.queries.getFirst().getAttempt())).getClock()
+            - peers.queries.getFirst().getSentAt();
+
+    assertThat(Duration.ofNanos(ageNanos))
+        .isBetween(Duration.ofMillis(2900), Duration.ofMillis(3100));
+  }
+
+  @Test
+  void anEdgeVouchesForNoGroupTokenOnOldNews() {
+    peers.queryTime = Duration.ofSeconds(20);
+    Wire wire = sendWith(rig.groupToken(), "DELETE FROM t");
+    wire.runFor(Duration.ofSeconds(1));
+    rig.world.machine("routing").pause();
+    rotateGroup();
+    wire.runFor(Duration.ofSeconds(5));
+    Attempts.Builder question =
+        Attempts.newBuilder().addAttempts(peers.queries.getFirst().getAttempt());
+
+    assertThat(ask(question).getUnansweredList()).isEqualTo(question.getAttemptsList());
+    rig.world.machine("routing").resume();
+    wire.runFor(Duration.ofSeconds(2));
+    assertThat(ask(question).getRevokedList()).isEqualTo(question.getAttemptsList());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SELECT 1, true, 401", "SELECT 1, false, 200", "DELETE FROM t, true, 200"})
+  void aLateReadIsNotShownToATokenThatHasDied(String sql, boolean isRotated, int status) {
+    peers.queryTime = Duration.ofSeconds(8);
+    Wire wire = sendWith(rig.groupToken(), sql);
+    wire.runFor(Duration.ofSeconds(1));
+    if (isRotated) {
+      rotateGroup();
+    }
+
+    assertThat(wire.receive().status()).isEqualTo(status);
+  }
+
+  private void rotateGroup() {
+    peers.defaultGroup = peers.defaultGroup.toBuilder().setTokenGeneration(1).build();
+  }
+
+  private Wire sendWith(String bearer, String sql) {
+    String body =
+        "{'requests':[{'type':'execute','stmt':{'sql':'%s'}},{'type':'close'}]}".formatted(sql);
+    Wire wire = rig.connect();
+    wire.send(Wire.request("POST", "/db/acme/app/v3/pipeline", bearer, body.replace('\'', '"')));
+    return wire;
   }
 
   private Attempts ask(Attempts.Builder question) {

@@ -299,7 +299,7 @@ class SocketTest {
                     .context("host")
                     .network()
                     .call("edge", EdgeCalls.AWAITED, queued, Duration.ofSeconds(1)));
-    assertThat(awaited.get()).isEqualTo(queued);
+    assertThat(awaited.get().toBuilder().clearClock().build()).isEqualTo(queued);
     wire.channel.close();
     assertThat(awaited.get().getAttemptsList()).isEmpty();
   }
@@ -1002,12 +1002,16 @@ class SocketTest {
 
   private boolean isAwaited(Query query) {
     Attempts asked = Attempts.newBuilder().addAttempts(query.getAttempt()).build();
-    return rig.world
+    return rig
+        .world
         .await(
             rig.world
                 .context("host")
                 .network()
                 .call("edge", EdgeCalls.AWAITED, asked, Duration.ofSeconds(1)))
+        .toBuilder()
+        .clearClock()
+        .build()
         .equals(asked);
   }
 
