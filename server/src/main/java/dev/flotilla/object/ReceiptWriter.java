@@ -13,6 +13,7 @@ import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Command;
 import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.shard.UnusedKey;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.Arrays;
 import java.util.List;
@@ -46,13 +47,22 @@ final class ReceiptWriter {
 
   /** The log entry for such an answer. */
   static ByteString lateAnswer(Request request, Database database) {
+    return entryOf(
+        Records.parse(Receipt.parser(), encode(request, List.of(), /* withAnswer= */ true)),
+        database);
+  }
+
+  /** The log entry that keeps the earlier tries under a key from writing. */
+  static ByteString unusedKey(String key, UnusedKey unused, Database database) {
+    return entryOf(Receipt.newBuilder().setKey(key).setUnused(unused).build(), database);
+  }
+
+  private static ByteString entryOf(Receipt receipt, Database database) {
     LateAnswer.Builder late =
         LateAnswer.newBuilder()
             .setAccount(database.getAccount())
             .setSequence(database.getRoute().getSequence())
-            .setReceipt(
-                Records.parse(
-                    Receipt.parser(), encode(request, List.of(), /* withAnswer= */ true)));
+            .setReceipt(receipt);
     return Command.newBuilder()
         .setOwn(DataCommand.newBuilder().setLateAnswer(late).build().toByteString())
         .build()

@@ -49,34 +49,65 @@ final class Replies {
   /** All that the request could have seen is on a majority's disks. */
   void onReleased(Request request) {
     Failure dropped = request.dropped;
-    if (dropped != null) {
+    if (dropped != null
+        && (request.hasWritten() || request.call.ifUnused == null || !isFinal(dropped))) {
       failOrDoubt(request, dropped);
+    } else if (dropped != null) {
+      after(logUnusedKey(request), request, () -> fail(request, dropped));
     } else if (ReceiptWriter.lacksAnswer(request)) {
-      Completion reply = new ProvenReply(request);
-      Futures.on(
-          node.loop,
+      after(
           database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)),
-          _ -> reply.onDone(),
-          reply::onFailed);
+          request,
+          () -> answer(request));
     } else if (request.hasWritten()) {
       confirmInTime(request);
     } else {
-      confirmIfWanted(request);
+      answerIfWanted(request);
     }
   }
 
-  private void confirmIfWanted(Request request) {
+  /** Whether it tells the client what the request itself would do, and not to try again. */
+  private static boolean isFinal(Failure refusal) {
+    return switch (refusal.code()) {
+      case BAD_REQUEST, BLOCKED, CONFLICT, SQLITE_INTERRUPT, TOO_LARGE -> true;
+      default -> false;
+    };
+  }
+
+  private void answerIfWanted(Request request) {
     CompletableFuture<Void> hold = node.clients.hold(request, engine, Need.TOKEN);
     if (hold == null) {
-      confirm(request);
-      return;
+      answerUnwritten(request);
+    } else {
+      after(hold, request, () -> answerUnwritten(request));
     }
+  }
+
+  private void answerUnwritten(Request request) {
+    if (request.call.ifUnused == null) {
+      confirm(request);
+    } else {
+      // The log's round also shows that this node still leads.
+      after(logUnusedKey(request), request, () -> answer(request));
+    }
+  }
+
+  /** The request stays under way meanwhile, so another try under its key waits for it. */
+  private CompletableFuture<Void> logUnusedKey(Request request) {
+    QueryCall call = request.call;
+    return database.shard.replicate(
+        ReceiptWriter.unusedKey(
+            call.idempotencyKey, requireNonNull(call.ifUnused), database.record));
+  }
+
+  /** Goes on once a step is done, or fails the request as that does. */
+  private void after(CompletableFuture<Void> step, Request request, Runnable next) {
     Futures.on(
         node.loop,
-        hold,
+        step,
         _ -> {
           if (!request.hasEnded()) {
-            confirm(request);
+            next.run();
           }
         },
         new ProvenReply(request)::onFailed);

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.guard.MemoryGuard;
@@ -22,6 +23,7 @@ import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Redirect.Advice;
 import dev.flotilla.sql.pipeline.Session.Progress;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Grant;
@@ -64,6 +66,7 @@ final class Request {
   final long deadlineNanos;
   final Grant grant;
   private final @Nullable WriteKey writeKey;
+  private final boolean isOvertaken;
   final @Nullable JobVisit job;
 
   /** The call's, until a worker needs them: a request can end while its worker still runs. */
@@ -170,6 +173,7 @@ final class Request {
     this.job = call.job;
     this.requests = call.requests;
     this.writeKey = writeKeyOf(call);
+    this.isOvertaken = call.isOvertaken;
   }
 
   static @Nullable WriteKey writeKeyOf(QueryCall call) {
@@ -351,6 +355,12 @@ final class Request {
    * that each statement gets its own verdict.
    */
   @Nullable Failure refusalOf(List<Commit> unpublished) {
+    if (isOvertaken && Iterables.any(unpublished, Commit::isTenants)) {
+      return Code.UNAVAILABLE.because(
+          "a later request with this Idempotency-Key has been answered, so this one changed"
+              + " nothing",
+          Advice.DO_NOT_RESEND);
+    }
     Failure refusal = permit.refusal(unpublished);
     return refusal != null && isRestartable() ? Code.FENCED.because(refusal.getMessage()) : refusal;
   }

@@ -46,6 +46,9 @@ public final class QueryCodec {
     if (call.sentAt != 0) {
       WireWriter.fixed(out, Query.SENT_AT_FIELD_NUMBER, call.sentAt);
     }
+    if (call.arrivedAt != 0) {
+      WireWriter.fixed(out, Query.ARRIVED_AT_FIELD_NUMBER, call.arrivedAt);
+    }
     if (call.leaderAck.getTerm() != 0) {
       write(out, Query.LEADER_ACK_FIELD_NUMBER, call.leaderAck);
     }
@@ -70,6 +73,7 @@ public final class QueryCodec {
     call.endsWithEdge = false;
     call.isClientInDoubt = false;
     call.sentAt = 0;
+    call.arrivedAt = 0;
     call.leaderAck = LeaderAck.getDefaultInstance();
     int requestsEnd = 0;
     try {
@@ -87,6 +91,7 @@ public final class QueryCodec {
           case Query.ENDS_WITH_EDGE_FIELD_NUMBER -> call.endsWithEdge = query.number() != 0;
           case Query.CLIENT_IN_DOUBT_FIELD_NUMBER -> call.isClientInDoubt = query.number() != 0;
           case Query.SENT_AT_FIELD_NUMBER -> call.sentAt = query.number();
+          case Query.ARRIVED_AT_FIELD_NUMBER -> call.arrivedAt = query.number();
           case Query.LEADER_ACK_FIELD_NUMBER -> call.leaderAck = parse(LeaderAck.parser());
           case Query.ATTEMPT_FIELD_NUMBER -> readAttempt(call);
           default -> {}

@@ -1,6 +1,7 @@
 package dev.flotilla.edge.http;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.edge.http.parse.RefusedHead;
@@ -18,6 +19,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
+import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
@@ -25,6 +27,7 @@ import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -42,6 +45,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** A request of up to this size may still take a shortcut if it comes in several reads. */
   private static final int GATHERED_BYTES = 8 << 10;
+
+  /** The kernel dates what it receives no more finely than this. */
+  private static final long KERNEL_TICK_MILLIS = 10;
 
   private enum State {
     /** It has no request, or only a part of a head. */
@@ -256,6 +262,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   Sender senderOf(RequestHead request) {
     return new Sender(server.loop(), this, request);
+  }
+
+  /** See {@link Service.Client#arrivedNanos}. It errs toward the present. */
+  OptionalLong arrivedNanos() {
+    long ageMillis =
+        channel instanceof EpollSocketChannel socket && socket.isOpen()
+            ? Math.max(0, socket.tcpInfo().lastDataRecv() - KERNEL_TICK_MILLIS)
+            : 0;
+    return OptionalLong.of(server.loop().nanoTime() - MILLISECONDS.toNanos(ageMillis));
   }
 
   /** Whether the current request was read while an earlier one was being answered. */

@@ -22,13 +22,14 @@ import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The head of a request. Whatever is absent reads as empty. */
-public final class RequestHead {
+public final class RequestHead implements Service.Client {
 
   private static final Splitter SEGMENTS = Splitter.on('/').omitEmptyStrings();
   private static final CharMatcher HEX = CharMatcher.anyOf("0123456789abcdef").precomputed();
@@ -67,6 +68,7 @@ public final class RequestHead {
   }
 
   /** False once the client is known to have hung up. A change needs more: see {@link Sender}. */
+  @Override
   public boolean isAwaited() {
     return channel.isActive();
   }
@@ -84,8 +86,14 @@ public final class RequestHead {
     }
   }
 
+  @Override
   public HangUpCheck hangUpCheck() {
     return connection.hangUpCheck;
+  }
+
+  @Override
+  public OptionalLong arrivedNanos() {
+    return connection.arrivedNanos();
   }
 
   public Sender sender() {

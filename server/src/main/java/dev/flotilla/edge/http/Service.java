@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.runtime.Failure;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -40,6 +41,12 @@ public interface Service {
     boolean isAwaited();
 
     HangUpCheck hangUpCheck();
+
+    /**
+     * When its request reached this machine, if that is known. Ask it on its own loop, as the
+     * request is read. That takes a system call.
+     */
+    OptionalLong arrivedNanos();
   }
 
   /** Spells a failure. */

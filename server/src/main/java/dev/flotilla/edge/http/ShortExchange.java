@@ -13,6 +13,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelOutboundBuffer;
 import java.nio.ByteBuffer;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,6 +101,11 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
   @Override
   public HangUpCheck hangUpCheck() {
     return connection.hangUpCheck;
+  }
+
+  @Override
+  public OptionalLong arrivedNanos() {
+    return connection.arrivedNanos();
   }
 
   @Override

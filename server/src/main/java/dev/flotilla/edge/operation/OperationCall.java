@@ -93,7 +93,7 @@ public final class OperationCall {
     this.caller =
         caller.idempotencyKey().isEmpty()
             ? caller
-            : withKey(caller, fingerprint(caller.idempotencyKey()));
+            : caller.withKey(fingerprint(caller.idempotencyKey()));
   }
 
   /** The future fails with an {@link OperationFailure}, or with an ordinary failure. */
@@ -282,7 +282,7 @@ public final class OperationCall {
 
   /** For a pipeline that only reads, so that a lost answer leaves no doubt. */
   private CompletableFuture<Queries.Result> look(List<StreamRequest> requests) {
-    return Futures.unavailableIfLost(send(withKey(caller, ""), encode(requests)));
+    return Futures.unavailableIfLost(send(caller.withKey(""), encode(requests)));
   }
 
   private CompletableFuture<Queries.Result> send(Queries.Caller sender, Buffer requests) {
@@ -328,9 +328,5 @@ public final class OperationCall {
 
   private static List<StreamResult> resultsOf(Queries.Result result) {
     return Records.parse(Answer.parser(), result.answer().toByteString()).getResultsList();
-  }
-
-  private static Queries.Caller withKey(Queries.Caller caller, String key) {
-    return new Queries.Caller(key, caller.waits(), caller.hangUpCheck());
   }
 }

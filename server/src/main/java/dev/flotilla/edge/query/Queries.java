@@ -33,6 +33,7 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -49,18 +50,34 @@ public final class Queries {
    * @param endsWithEdge whether the edge keeps its batons, so that no other edge can go on
    */
   public record Caller(
-      String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck, boolean endsWithEdge)
+      String idempotencyKey,
+      BooleanSupplier waits,
+      HangUpCheck hangUpCheck,
+      OptionalLong arrivedNanos,
+      boolean endsWithEdge)
       implements Client {
-    public Caller(String idempotencyKey, BooleanSupplier waits, HangUpCheck hangUpCheck) {
-      this(idempotencyKey, waits, hangUpCheck, /* endsWithEdge= */ false);
+    public Caller(String idempotencyKey, BooleanSupplier waits) {
+      this(
+          idempotencyKey, waits, HangUpCheck.NONE, OptionalLong.empty(), /* endsWithEdge= */ false);
     }
 
-    public Caller(String idempotencyKey, BooleanSupplier waits) {
-      this(idempotencyKey, waits, HangUpCheck.NONE);
+    /** Call it on the client's loop, as its request is read. */
+    public static Caller overHttp(String idempotencyKey, Client client) {
+      return new Caller(
+          idempotencyKey,
+          client::isAwaited,
+          client.hangUpCheck(),
+          idempotencyKey.isEmpty() ? OptionalLong.empty() : client.arrivedNanos(),
+          /* endsWithEdge= */ false);
     }
 
     public static Caller onWebSocket(BooleanSupplier isOpen) {
-      return new Caller("", isOpen, HangUpCheck.NONE, /* endsWithEdge= */ true);
+      return new Caller(
+          "", isOpen, HangUpCheck.NONE, OptionalLong.empty(), /* endsWithEdge= */ true);
+    }
+
+    public Caller withKey(String key) {
+      return new Caller(key, waits, hangUpCheck, arrivedNanos, endsWithEdge);
     }
 
     @Override

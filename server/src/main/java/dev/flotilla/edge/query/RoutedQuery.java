@@ -67,6 +67,8 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     String key = keyed ? Fingerprints.scoped(idempotencyKey, next.grant()) : "";
     delivery.idempotencyKey = keyed ? Fingerprints.of(key, requests) : "";
     delivery.formerKey = keyed ? Fingerprints.asSpelled(key, requests) : "";
+    delivery.arrivedAt =
+        keyed ? queries.deliveries.clock.at(sender.arrivedNanos().orElse(loop.nanoTime())) : 0;
     read.prepare();
   }
 

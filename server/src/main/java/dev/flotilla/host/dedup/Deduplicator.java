@@ -34,6 +34,7 @@ import dev.flotilla.wire.shard.Settle;
 import dev.flotilla.wire.shard.Settlement;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a leader keeps a request from being applied twice, when an edge or a client sends it again.
@@ -139,10 +140,8 @@ public final class Deduplicator implements LeaderFeature {
    * COMMITs read the same, so one repeats another only if their transactions did the same. It gets
    * the first answer only if they were also shown the same.
    */
-  public boolean answerIfRepeat(QueryCall call, DatabaseObject object) {
-    Receipt receipt =
-        receiptOf(call, call.idempotencyKey).or(() -> receiptOf(call, call.formerKey)).orElse(null);
-    if (receipt == null || receipt.getCommittedUnderKey()) {
+  public boolean answerIfRepeat(QueryCall call, Receipt receipt, DatabaseObject object) {
+    if (receipt.hasUnused() || receipt.getCommittedUnderKey()) {
       return false;
     }
     object.endTransaction(call.baton);
@@ -176,6 +175,13 @@ public final class Deduplicator implements LeaderFeature {
             .open(Buffer.wrap(answer.toByteArray()))
             .count(Answer.RESULTS_FIELD_NUMBER)
         == new WireReader().open(repeat.requests).count(PipelineRequest.REQUESTS_FIELD_NUMBER);
+  }
+
+  /** What is kept under the call's key, or null. */
+  public @Nullable Receipt receiptOf(QueryCall call) {
+    return receiptOf(call, call.idempotencyKey)
+        .or(() -> receiptOf(call, call.formerKey))
+        .orElse(null);
   }
 
   private Optional<Receipt> receiptOf(QueryCall call, String key) {

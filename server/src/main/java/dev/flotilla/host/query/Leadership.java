@@ -10,6 +10,7 @@ import dev.flotilla.host.copy.Snapshots;
 import dev.flotilla.host.copy.Templates;
 import dev.flotilla.host.copy.Uploads;
 import dev.flotilla.host.dedup.Deduplicator;
+import dev.flotilla.host.dedup.EarlierTries;
 import dev.flotilla.host.dedup.RecentWrites;
 import dev.flotilla.host.history.Reclaimer;
 import dev.flotilla.host.leader.CommitObserver;
@@ -75,6 +76,7 @@ public final class Leadership {
   private final CommitObserver[] commitObservers;
 
   final Deduplicator deduplicator;
+  final EarlierTries earlierTries;
 
   private final Shard shard;
   private final FarReads farReads;
@@ -123,6 +125,7 @@ public final class Leadership {
         new FarReads(
             new RegionTerm(context, leader, lastLeases, leader::openObject, hot::lineage, era));
     deduplicator = new Deduplicator(loop, context.limits(), leader, recentWrites, agedNanos);
+    earlierTries = new EarlierTries(context, leader);
 
     load = new LoadMeter(context, state);
     billing = new Billing(services, leader, load, hot);
@@ -159,6 +162,7 @@ public final class Leadership {
             templates,
             uploads,
             deduplicator,
+            earlierTries,
             outgoing,
             hot,
             farReads,

@@ -93,7 +93,7 @@ final class ObjectPort implements ShardPort, LeaderFeature {
 
   @Override
   public boolean hasReceipt(long sequence, String key) {
-    return leader.state().receipts.find(sequence, key).isPresent();
+    return leader.state().receipts.isUsed(sequence, key);
   }
 
   @Override

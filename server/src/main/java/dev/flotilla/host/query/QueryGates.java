@@ -2,6 +2,7 @@ package dev.flotilla.host.query;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.dedup.Deduplicator;
+import dev.flotilla.host.dedup.EarlierTries;
 import dev.flotilla.host.disk.Quarantine;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.LocalLeaders;
@@ -20,12 +21,18 @@ import dev.flotilla.storage.Space;
 import dev.flotilla.storage.Store;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.Grant;
+import dev.flotilla.wire.shard.Receipt;
+import dev.flotilla.wire.shard.UnusedKey;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Takes a query from an edge to its object. Everything that can hold or refuse it is here. */
 public final class QueryGates implements QueryCall.Handler {
+  /** How a try stands to another under its key, which has left that unused. */
+  private record Order(UnusedKey other, boolean isOvertaken) {}
+
   private final Loop loop;
   private final Store store;
   private final RequestShares requests;
@@ -81,6 +88,10 @@ public final class QueryGates implements QueryCall.Handler {
 
   /** A query that has waited starts again from the top, since the shard may have changed hands. */
   private void handle(QueryCall call, boolean hasWaited) {
+    handle(call, hasWaited, /* order= */ null);
+  }
+
+  private void handle(QueryCall call, boolean hasWaited, @Nullable Order order) {
     Leadership leadership;
     try {
       leadership = leaders.of(call.route.getShard(), call.era);
@@ -95,7 +106,7 @@ public final class QueryGates implements QueryCall.Handler {
     try {
       object = leadership.leader.objects().at(call.route);
       checkAccess(call.grant, object.database());
-      if (isTakenAsRepeat(call, leadership.deduplicator, object)) {
+      if (isTakenAsRepeat(call, leadership, object, order)) {
         return;
       }
     } catch (Failure refusal) {
@@ -138,9 +149,13 @@ public final class QueryGates implements QueryCall.Handler {
     return true;
   }
 
-  /** True if the query follows or repeats an earlier one. Throws if it might run twice. */
+  /**
+   * True if the query follows or repeats an earlier one, or waits to learn which was the earlier.
+   * Throws if it might run twice.
+   */
   private boolean isTakenAsRepeat(
-      QueryCall call, Deduplicator deduplicator, DatabaseObject object) {
+      QueryCall call, Leadership leadership, DatabaseObject object, @Nullable Order order) {
+    Deduplicator deduplicator = leadership.deduplicator;
     deduplicator.checkNotFenced(call);
     deduplicator.checkNotMigrated(call);
     Optional<CompletableFuture<ByteString>> first = deduplicator.firstUnderWay(call, object);
@@ -148,12 +163,35 @@ public final class QueryGates implements QueryCall.Handler {
       follow(call, requests.during(call, first::get), object);
       return true;
     }
-    if (deduplicator.answerIfRepeat(call, object)) {
+    Receipt receipt = deduplicator.receiptOf(call);
+    if (receipt != null && deduplicator.answerIfRepeat(call, receipt, object)) {
       return true;
     }
     deduplicator.checkBatonUnspent(call, object);
     deduplicator.checkRoomForKey(call, object.database().getAccount());
+    call.isOvertaken = false;
+    if (receipt != null
+        && receipt.hasUnused()
+        && !EarlierTries.isSameTry(call, receipt.getUnused())) {
+      if (order == null || !order.other.equals(receipt.getUnused())) {
+        findOrder(call, leadership.earlierTries, receipt.getUnused());
+        return true;
+      }
+      call.isOvertaken = order.isOvertaken;
+    }
+    call.ifUnused =
+        call.idempotencyKey.isEmpty() || call.isOvertaken
+            ? null
+            : leadership.earlierTries.noteFor(call, object);
     return false;
+  }
+
+  private void findOrder(QueryCall call, EarlierTries tries, UnusedKey other) {
+    Futures.on(
+        loop,
+        requests.during(call, () -> tries.isOvertaken(call, other)),
+        isOvertaken -> handle(call, /* hasWaited= */ true, new Order(other, isOvertaken)),
+        call::fail);
   }
 
   private void resume(QueryCall call, CompletableFuture<?> wait, boolean hasWaited) {

@@ -39,7 +39,8 @@ import java.util.stream.Stream;
  * r day a account        the bytes of the account's large receipts
  * r day b account        the bytes of all the account's receipts
  * r day f edge           the edge's attempts up to this number may no longer start
- * r day k sequence key   Receipt of the write that had this idempotency key, or a stream's last turn
+ * r day k sequence key   Receipt of the write that had this idempotency key, or a stream's last turn,
+ *                        or the last try that left the key unused
  * r day s account        how many of the account's streams have their turns kept
  * r day w edge           the highest number of the edge's attempts that has written
  * </pre>
@@ -127,6 +128,11 @@ public final class Receipts {
     return find(today(), sequence, key).or(() -> find(today() - 1, sequence, key));
   }
 
+  /** Whether a write under that key has been committed. */
+  public boolean isUsed(long sequence, String key) {
+    return find(sequence, key).filter(it -> !it.hasUnused()).isPresent();
+  }
+
   /** What {@link #find} may read. */
   Stream<byte[]> keysOf(long sequence, String key) {
     return Stream.of(key(today(), sequence, key), key(today() - 1, sequence, key));
@@ -186,6 +192,10 @@ public final class Receipts {
   }
 
   void keep(LateAnswer late, Batch batch) {
+    // A transaction may have committed a write under that key meanwhile.
+    if (late.getReceipt().hasUnused() && isUsed(late.getSequence(), late.getReceipt().getKey())) {
+      return;
+    }
     Receipt receipt = withinBound(late.getAccount(), late.getReceipt(), batch);
     keepCounted(late.getAccount(), late.getSequence(), List.of(receipt), batch);
   }

@@ -52,6 +52,9 @@ public final class PipelinePeek {
   private boolean sawPragma;
   private boolean isInReadOnlyTransaction;
 
+  /** Whether the statement that is being looked at is only stored. */
+  private boolean isStoring;
+
   public boolean closesStream(Buffer requests) {
     return enterLast(request, pipeline.open(requests)).next(StreamRequest.CLOSE_FIELD_NUMBER);
   }
@@ -105,6 +108,26 @@ public final class PipelinePeek {
   public boolean leavesTransaction(Buffer requests) {
     leavesTransaction = false;
     return !closesStream(requests) && (!allTexts(followTransaction) || leavesTransaction);
+  }
+
+  /**
+   * Whether, by each statement's first word, it only reads, or begins a transaction and does not
+   * end it. Its stream must have no stored SQL yet.
+   */
+  public boolean commitsNothing(Buffer requests) {
+    if (looksLikeRead(requests)) {
+      return true;
+    }
+    leavesTransaction = false;
+    return allTexts(this::staysInTransaction);
+  }
+
+  private boolean staysInTransaction(@Nullable WireReader text) {
+    if (text != null && startsWithOneOf(text, ENDINGS)) {
+      return false;
+    }
+    leavesTransaction |= !isStoring && text != null && startsWithOneOf(text, BEGIN);
+    return isStoring || leavesTransaction;
   }
 
   private boolean followTransaction(@Nullable WireReader text) {
@@ -197,6 +220,7 @@ public final class PipelinePeek {
   }
 
   private boolean requestPasses(TextTest test) {
+    isStoring = request.field() == StreamRequest.STORE_SQL_FIELD_NUMBER;
     return switch (request.field()) {
       case StreamRequest.EXECUTE_FIELD_NUMBER ->
           !request.enter(request).next(Execute.STMT_FIELD_NUMBER)

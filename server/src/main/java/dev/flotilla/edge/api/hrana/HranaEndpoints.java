@@ -173,8 +173,7 @@ public final class HranaEndpoints {
     }
     Access access = authorize(request, target);
     request.chargeTo(access.tenant());
-    Queries.Caller caller =
-        new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
+    Queries.Caller caller = Queries.Caller.overHttp(request.idempotencyKey(), request);
     LibsqlClient libsql =
         QueryShortcut.takes(target.format)
             ? LibsqlClient.of(request, access.grant(), urls, clientLoop.context())

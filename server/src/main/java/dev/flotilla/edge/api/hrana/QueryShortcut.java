@@ -58,8 +58,7 @@ final class QueryShortcut implements Shortcut {
       bodies
           .run(
               endpoint,
-              new Queries.Caller(
-                  head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck()),
+              Queries.Caller.overHttp(head.idempotencyKey(), responder),
               /* libsql= */ null,
               whole,
               () -> {})

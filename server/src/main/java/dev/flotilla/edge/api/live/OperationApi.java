@@ -78,8 +78,7 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
     Callee callee = calleeOf(asked);
     Access access = callee.access();
     RequestHead request = asked.request();
-    Queries.Caller caller =
-        new Queries.Caller(request.idempotencyKey(), request::isAwaited, request.hangUpCheck());
+    Queries.Caller caller = Queries.Caller.overHttp(request.idempotencyKey(), request);
     Budget budget = clientLoop.budget();
     return Handler.whole(
         budget,

@@ -70,8 +70,7 @@ final class OperationShortcut implements Shortcut {
     callee.access().checkCurrent();
     responder.chargeTo(callee.access().tenant());
     api.clientLoop().context().memoryGuard().admit(callee.access().tenant());
-    Queries.Caller caller =
-        new Queries.Caller(head.idempotencyKey(), responder::isAwaited, responder.hangUpCheck());
+    Queries.Caller caller = Queries.Caller.overHttp(head.idempotencyKey(), responder);
     api.run(callee, OperationJson.readArguments(body), caller)
         .thenAccept(done -> respond(callee, done, responder))
         .exceptionally(thrown -> {

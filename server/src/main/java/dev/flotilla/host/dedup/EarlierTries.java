@@ -1,0 +1,123 @@
+package dev.flotilla.host.dedup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.host.leader.LeaderFeature;
+import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.object.DatabaseObject;
+import dev.flotilla.object.Repeats;
+import dev.flotilla.object.port.PipelinePeek;
+import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.QueryCall;
+import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Attempts;
+import dev.flotilla.wire.shard.UnusedKey;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a client's earlier try under an idempotency key from writing, once a later one has been
+ * answered with nothing written. A try is one request of the client's, however often its edge sends
+ * it.
+ *
+ * <p>Such an answer leaves the key unused, so a still later try must run. It is therefore logged as
+ * an {@link UnusedKey}, and each try that meets that must show that it reached its edge afterward.
+ */
+public final class EarlierTries implements LeaderFeature {
+  /** From this level on, a receipt may be an {@link UnusedKey}. */
+  private static final int LEVEL = 7;
+
+  private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
+
+  /** A slow answer can leave the order open, and the next may be quicker. */
+  private static final int MAX_QUESTIONS = 3;
+
+  private final NodeContext context;
+  private final ShardLeader leader;
+  private final PipelinePeek peek = new PipelinePeek();
+
+  /** Names this leader's clock. */
+  private final long id;
+
+  /** What other leaders have logged, of any database that is here, is from before this. */
+  private long inheritedNanos;
+
+  public EarlierTries(NodeContext context, ShardLeader leader) {
+    this.context = context;
+    this.leader = leader;
+    this.id = context.random().nextLong();
+    this.inheritedNanos = context.loop().nanoTime();
+  }
+
+  @Override
+  public void onArrivalEnded(long sequence) {
+    inheritedNanos = context.loop().nanoTime();
+  }
+
+  /**
+   * What to log if a keyed call that starts now writes nothing. Null if no try of it could commit:
+   * a transaction's baton works only once. A disk that is nearly full has no room for it either.
+   */
+  public @Nullable UnusedKey noteFor(QueryCall call, DatabaseObject object) {
+    if (call.grant.getReadOnly()
+        || leader.state().summary().getFormat() < LEVEL
+        || leader.restrictions().isOutOfDisk()
+        || object.handOver().isInTransaction(call.baton)
+        || (Repeats.contextOf(call.baton) == 0 && peek.commitsNothing(call.requests))) {
+      return null;
+    }
+    return UnusedKey.newBuilder()
+        .setEdge(call.edge)
+        .setArrivedAt(call.arrivedAt)
+        .setLeader(id)
+        .setLeaderNanos(context.loop().nanoTime())
+        .build();
+  }
+
+  /** Whether the call is the try that left its key unused, which its edge has sent again. */
+  public static boolean isSameTry(QueryCall call, UnusedKey unused) {
+    return call.edge == unused.getEdge() && call.arrivedAt == unused.getArrivedAt();
+  }
+
+  /**
+   * Whether the call may be an earlier try than the one that left its key unused. It fails if its
+   * client has gone, as that of a try which was held up on its way to the edge usually has.
+   */
+  public CompletableFuture<Boolean> isOvertaken(QueryCall call, UnusedKey unused) {
+    return ask(call, unused, /* question= */ 1);
+  }
+
+  private CompletableFuture<Boolean> ask(QueryCall call, UnusedKey unused, int question) {
+    long askedNanos = context.loop().nanoTime();
+    Attempts asked =
+        Attempts.newBuilder().addAttempts(call.toAttempt()).setCheckClients(question == 1).build();
+    return context
+        .network()
+        .call(call.edgeNode, EdgeCalls.AWAITED, asked, ASK_TIMEOUT)
+        .exceptionally(_ -> Attempts.newBuilder().addUnanswered(call.toAttempt()).build())
+        .thenCompose(answer -> {
+          if (answer.getAttemptsCount() == 0) {
+            return failedFuture(
+                answer.getUnansweredCount() > 0
+                    ? Code.FENCED.because("the request's edge was out of reach")
+                    : Code.UNAVAILABLE.because("a repeated request lost touch with its client"));
+          }
+          if (call.edge == unused.getEdge()) {
+            return completedFuture(call.arrivedAt - unused.getArrivedAt() < 0);
+          }
+          // The edge read its clock at some time between the question and now.
+          long ageNanos = answer.getClock() - call.arrivedAt;
+          long noteNanos = unused.getLeader() == id ? unused.getLeaderNanos() : inheritedNanos;
+          if (askedNanos - ageNanos - noteNanos > 0) {
+            return completedFuture(false);
+          }
+          boolean isEarlier = context.loop().nanoTime() - ageNanos - noteNanos <= 0;
+          return isEarlier || question == MAX_QUESTIONS
+              ? completedFuture(true)
+              : ask(call, unused, question + 1);
+        });
+  }
+}
