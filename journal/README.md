@@ -90,6 +90,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Never taking back a published commit](staged-commits.md)
 - [Logging a request whole or not at all](whole-requests.md)
 - [Is a request still wanted?](still-wanted.md)
+- [Keeping an exception to its request](containing-exceptions.md)
 - [Checking stored columns at the write](stored-columns.md)
 - [Learning what a statement really opens](what-a-statement-opens.md)
 - [LIKE and GLOB on blobs, and SQLite's compile options](patterns-on-blobs.md)

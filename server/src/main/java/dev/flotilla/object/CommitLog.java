@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.object.session.OpenDatabase;
 import dev.flotilla.object.version.Commit;
 import dev.flotilla.object.version.Version;
+import dev.flotilla.runtime.Loop.StateInDoubt;
 import dev.flotilla.wire.shard.WriteKey;
 import java.util.HashSet;
 import java.util.Set;
@@ -100,10 +101,14 @@ final class CommitLog {
   private void replicate(ByteString entry, @Nullable Commit ended) {
     int bytes = entry.size();
     bytesInLog += bytes;
-    database
-        .shard
-        .replicate(entry)
-        .whenComplete((_, lost) -> onSettled(bytes, ended, lost == null));
+    try {
+      database
+          .shard
+          .replicate(entry)
+          .whenComplete((_, lost) -> onSettled(bytes, ended, lost == null));
+    } catch (RuntimeException bug) {
+      throw new StateInDoubt("an entry may be only partly in the log", bug);
+    }
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.flotilla.protocol.JobVisit;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Loop.StateInDoubt;
 import dev.flotilla.sql.resource.OlderSqliteException;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.pages.Volume;
@@ -136,6 +137,32 @@ public final class DatabaseObject {
   /** Runs a pipeline, and ends its call. The caller has checked its grant. */
   public void query(QueryCall call) {
     node.resources.loop.checkOwner();
+    try {
+      admit(call);
+    } catch (RuntimeException bug) {
+      call.fail(restartAfter(bug, /* cause= */ null));
+    }
+  }
+
+  /**
+   * Whatever the exception has left half done, such as a lock that is held, goes with this object.
+   * The edges send its other requests again, or learn from the log what became of them.
+   */
+  private Failure restartAfter(RuntimeException bug, @Nullable Request cause) {
+    Failure failure = Failure.contain(bug);
+    try {
+      engine.writers.stop();
+      if (cause != null && !cause.hasEnded()) {
+        replies.failOrDoubt(cause, failure);
+      }
+      stop(Code.FENCED.because("the database was restarted after an internal error"));
+    } catch (RuntimeException another) {
+      throw new StateInDoubt("a database's object could not be stopped", another);
+    }
+    return failure;
+  }
+
+  private void admit(QueryCall call) {
     database.used = true;
     database.pages.keepOutOfCache(call.job != null && call.job.keepsOutOfCache());
     Failure refusal = database.stopped;
@@ -160,6 +187,15 @@ public final class DatabaseObject {
     owedSyncCalls = Math.min(MAX_OWED_SYNC_CALLS, owedSyncCalls + CALLS_IN_SYNC);
     Draft draft = takeDraft(call, stream);
     Request request = requests.newRequest(call, stream, draft == null ? null : draft.connection);
+    try {
+      start(request, stream, draft);
+    } catch (RuntimeException bug) {
+      var _ = restartAfter(bug, request);
+    }
+  }
+
+  private void start(Request request, @Nullable Stream stream, @Nullable Draft draft) {
+    QueryCall call = request.call;
     if (stream == null || !stream.holdsLock) {
       request.refusalOfWrites =
           database.usageGate.refusalOfWrites(database.record, database.activity);
@@ -369,6 +405,11 @@ public final class DatabaseObject {
             case OlderSqliteException older -> database.shard.reportOutdated(older);
             default -> Failure.of(cause);
           });
+    }
+
+    @Override
+    public void onBug(Request request, RuntimeException bug) {
+      var _ = restartAfter(bug, request);
     }
 
     @Override

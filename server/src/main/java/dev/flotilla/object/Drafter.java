@@ -129,7 +129,12 @@ public final class Drafter implements QueryCall.Reader {
 
     @Override
     public void run() {
-      call.triedOn = draft(call, database, carried);
+      try {
+        call.triedOn = draft(call, database, carried);
+      } catch (RuntimeException bug) {
+        call.fail(Failure.contain(bug));
+        return;
+      }
       call.passOn();
     }
 

@@ -30,6 +30,9 @@ final class Writers {
 
     void runOnWorker(Request request);
 
+    /** Runs a step of the request's, whose exceptions must not stop the node. */
+    void serve(Request request, Runnable step);
+
     void drop(Request request, Failure cause);
 
     /**
@@ -216,7 +219,7 @@ final class Writers {
         begun.add(List.of(next));
         feed(begun);
       } else {
-        turns.run(next);
+        turns.serve(next, () -> turns.run(next));
       }
     }
     grantsDue = grantee != null;
@@ -254,12 +257,16 @@ final class Writers {
       if (!request.hasEnded()) {
         request.moveTo(new Ready());
       }
-      if (!turns.endDraft(request, draft, /* follows= */ !fed.isBroken)) {
-        request.granted = true;
-        park(request);
-      }
+      turns.serve(request, () -> endDraft(request, draft, /* follows= */ !fed.isBroken));
       fed.isBroken |= pages.head() != result;
     }
     feed(fed);
+  }
+
+  private void endDraft(Request request, Draft draft, boolean follows) {
+    if (!turns.endDraft(request, draft, follows)) {
+      request.granted = true;
+      park(request);
+    }
   }
 }

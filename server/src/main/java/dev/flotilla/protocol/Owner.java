@@ -1,6 +1,7 @@
 package dev.flotilla.protocol;
 
 import dev.flotilla.runtime.Loop;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which loop has a query that goes from loop to loop. Such a query is used again as soon as it has
@@ -23,8 +24,11 @@ public class Owner {
   /** The caller has the query, and leaves it alone from now on. */
   public void passTo(Loop next) {}
 
+  /** The query has been broken off. Nobody changes it any more, so any loop may read it. */
+  public void giveUp() {}
+
   private static final class Checked extends Owner {
-    private volatile Loop loop;
+    private volatile @Nullable Loop loop;
 
     Checked(Loop loop) {
       this.loop = loop;
@@ -32,13 +36,21 @@ public class Owner {
 
     @Override
     public void check() {
-      loop.checkOwner();
+      Loop owner = loop;
+      if (owner != null) {
+        owner.checkOwner();
+      }
     }
 
     @Override
     public void passTo(Loop next) {
       check();
-      loop = next;
+      loop = loop == null ? null : next;
+    }
+
+    @Override
+    public void giveUp() {
+      loop = null;
     }
   }
 }

@@ -99,6 +99,17 @@ public final class Failure extends RuntimeException {
     return Code.INTERNAL.because("internal error; the node's log has the details");
   }
 
+  /**
+   * Like {@link #of}, for what a loop has caught while it served one request, which that request
+   * alone is to suffer. A {@link Loop.StateInDoubt} is thrown on.
+   */
+  public static Failure contain(RuntimeException thrown) {
+    if (thrown instanceof Loop.StateInDoubt) {
+      throw thrown;
+    }
+    return of(thrown);
+  }
+
   public Code code() {
     return code;
   }

@@ -2,6 +2,7 @@ package dev.flotilla.runtime;
 
 import java.time.Duration;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The one thread that runs a node's protocol code, and that node's clocks.
@@ -15,6 +16,14 @@ public interface Loop extends Executor {
   /** A task that has not run yet. */
   interface Timer {
     void cancel();
+  }
+
+  /** Stops the node even where an exception would fail only one request. */
+  class StateInDoubt extends IllegalStateException {
+    /** For doubt about what the node has stored, or is replicating. */
+    public StateInDoubt(String message, @Nullable Throwable cause) {
+      super(message, cause);
+    }
   }
 
   /** The monotonic clock. It keeps counting while the process is paused. */

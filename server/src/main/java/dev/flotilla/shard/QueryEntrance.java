@@ -68,12 +68,22 @@ final class QueryEntrance {
     call.triedOn = null;
     if (!call.isAdmittedBy(own)) {
       call.fail(QueryScheduler.OVERLOADED);
-    } else if (reader.tryRead(call)) {
+    } else if (tryRead(call)) {
       return;
     } else if (bridge == null) {
       own.scheduler.submit(call, own.loop.nanoTime());
     } else {
       call.passOn();
+    }
+  }
+
+  /** True if the call has been taken, or has failed. */
+  private boolean tryRead(Remote call) {
+    try {
+      return reader.tryRead(call);
+    } catch (RuntimeException bug) {
+      call.fail(Failure.contain(bug));
+      return true;
     }
   }
 
@@ -87,6 +97,9 @@ final class QueryEntrance {
 
     private @Nullable Replies replies;
     private long tag;
+
+    /** Whether it has met a bug, and so is not used again. */
+    private boolean isSpoiled;
 
     /** Set while the node's loop has it. */
     private @Nullable Bridge wayBack;
@@ -143,6 +156,7 @@ final class QueryEntrance {
     @Override
     public void fail(Failure failure) {
       Bridge back = takeWayBack();
+      isSpoiled |= failure.code() == Failure.Code.INTERNAL;
       if (back == null) {
         end().fail(tag, failure);
       } else {
@@ -180,7 +194,7 @@ final class QueryEntrance {
       own.loop.checkOwner();
       Replies way = requireNonNull(replies, "a query has ended twice");
       replies = null;
-      if (requests.array().length <= Pool.KEPT_BYTES) {
+      if (!isSpoiled && requests.array().length <= Pool.KEPT_BYTES) {
         pool.give(this);
       }
       return way;

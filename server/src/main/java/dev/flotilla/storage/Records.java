@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import dev.flotilla.runtime.Loop.StateInDoubt;
 import org.jspecify.annotations.Nullable;
 
 /** Parses protobuf records that Flotilla wrote itself, so that bad bytes are a broken invariant. */
@@ -28,7 +29,7 @@ public final class Records {
     try {
       return parser.parseFrom(bytes);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a stored record does not parse", e);
+      throw new StateInDoubt("a stored record does not parse", e);
     }
   }
 
@@ -39,7 +40,7 @@ public final class Records {
     try {
       return parser.parseFrom(input);
     } catch (InvalidProtocolBufferException e) {
-      throw new IllegalStateException("a logged record does not parse", e);
+      throw new StateInDoubt("a logged record does not parse", e);
     }
   }
 }

@@ -1,9 +1,10 @@
 package dev.flotilla.storage;
 
+import dev.flotilla.runtime.Loop.StateInDoubt;
 import org.jspecify.annotations.Nullable;
 
 /** Why a store cannot go on. The message is for the operator. */
-public final class StoreFailure extends RuntimeException {
+public final class StoreFailure extends StateInDoubt {
   private final boolean healedByRestart;
 
   public StoreFailure(String message, @Nullable Throwable cause, boolean healedByRestart) {

@@ -13,6 +13,8 @@ import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.read.HotDatabases;
 import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.Tenant;
+import dev.flotilla.object.port.TurnRunners;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.NodeClock;
@@ -68,6 +70,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -100,6 +103,9 @@ public final class HostRig {
 
   /** What becomes of the edge's answer to each question about its clients. */
   public UnaryOperator<CompletableFuture<Attempts>> onQuestion = answer -> answer;
+
+  /** Runs on a loop, before it runs any SQL. */
+  public Runnable beforeBriefTurn = () -> {};
 
   private final NodeClock edgeClock;
 
@@ -289,6 +295,15 @@ public final class HostRig {
   public Query.Builder query(Database database, String... statements) {
     return open(database, statements)
         .addRequests(StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()));
+  }
+
+  /** Has the next brief turn on any loop throw {@code bug}. */
+  public void plant(RuntimeException bug) {
+    beforeBriefTurn =
+        () -> {
+          beforeBriefTurn = () -> {};
+          throw bug;
+        };
   }
 
   /** What the edge's clock reads. */
@@ -527,14 +542,7 @@ public final class HostRig {
         new Host(
             context,
             sessions,
-            _ ->
-                turn -> {
-                  if (holdsTurns) {
-                    heldTurns.add(turn);
-                  } else {
-                    context.background().execute(turn);
-                  }
-                },
+            new Workers(context),
             memoryBytes,
             HotDatabases.HOT_PER_SECOND,
             Tuning.DEFAULT,
@@ -549,6 +557,30 @@ public final class HostRig {
 
   private static Topology.Node node(String name, Role... roles) {
     return new Topology.Node(name, name, "region", Set.of(roles));
+  }
+
+  private final class Workers implements TurnRunners {
+    private final NodeContext context;
+
+    Workers(NodeContext context) {
+      this.context = context;
+    }
+
+    @Override
+    public Executor of(Tenant tenant) {
+      return turn -> {
+        if (holdsTurns) {
+          heldTurns.add(turn);
+        } else {
+          context.background().execute(turn);
+        }
+      };
+    }
+
+    @Override
+    public void onBriefQuery(long account, String database) {
+      beforeBriefTurn.run();
+    }
   }
 
   private final class Everywhere implements ShardClient.Directory {

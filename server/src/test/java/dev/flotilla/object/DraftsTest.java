@@ -10,6 +10,7 @@ import dev.flotilla.object.session.Draft;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Records;
 import dev.flotilla.transport.LoopNetwork;
@@ -55,6 +56,21 @@ class DraftsTest extends OneDatabase {
     assertThat(HostRig.number(deliver(write))).isOne();
     assertThat(drafts("kept")).isOne();
     assertThat(rows()).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {APPEND, COUNT})
+  void anExceptionOnAClientLoopFailsOnlyItsRequest(String sql) {
+    RuntimeException bug = new NullPointerException("planted");
+    var logged = world.expectLogged(bug);
+    rig.plant(bug);
+    Call call = new Call(rig.query(database, sql).build());
+
+    clientLoop.execute(() -> reader.tryRead(call));
+
+    assertThat(world.awaitFailure(call.answer).code()).isEqualTo(Code.INTERNAL);
+    assertThat(logged).hasValue(1);
+    assertThat(HostRig.number(deliver(arrive(rig.query(database, APPEND))))).isOne();
   }
 
   @Test

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,7 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -56,6 +58,7 @@ public final class World {
 
   private final List<Runnable> invariants = new ArrayList<>();
   private final List<Throwable> bugs = new ArrayList<>();
+  private final Map<Throwable, AtomicInteger> expected = new HashMap<>();
   private long nowNanos;
   private long scheduled;
   private long events;
@@ -162,6 +165,16 @@ public final class World {
     }
   }
 
+  /**
+   * Lets a node log this very exception, which a test has planted, and counts how often it does. If
+   * a task of a loop throws it, that still fails the test.
+   */
+  public AtomicInteger expectLogged(RuntimeException planted) {
+    AtomicInteger times = new AtomicInteger();
+    expected.put(planted, times);
+    return times;
+  }
+
   /** Runs until {@code future} completes, and gives its value or throws its {@link Failure}. */
   public <T> T await(CompletableFuture<T> future) {
     runUntil(future::isDone);
@@ -223,6 +236,11 @@ public final class World {
     traceHash = Long.rotateLeft(traceHash ^ value, 23) * 0x9e3779b97f4a7c15L;
   }
 
+  private boolean countIfExpected(Throwable bug) {
+    AtomicInteger times = expected.get(bug);
+    return times != null && times.incrementAndGet() > 0;
+  }
+
   private Queue<Event> earliest() {
     return immediate.isEmpty()
             || (!queue.isEmpty() && queue.element().compareTo(immediate.element()) < 0)
@@ -241,6 +259,7 @@ public final class World {
       }
       event.task.run();
       invariants.forEach(Runnable::run);
+      bugs.removeIf(this::countIfExpected);
     } catch (RuntimeException | AssertionError thrown) {
       bugs.add(thrown);
     }

@@ -163,8 +163,13 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
 
   @Override
   public void send(Response response) {
-    onAnswer();
-    connection.open(ownHead()).answer(response);
+    try {
+      onAnswer();
+      connection.open(ownHead()).answer(response);
+    } catch (RuntimeException bug) {
+      // A part of some answer may have left.
+      connection.onBroken(bug);
+    }
   }
 
   /** Whether the client has yet to take an answer, which is charged to the budget meanwhile. */

@@ -101,8 +101,8 @@ final class Delivery extends SentQuery {
   /** What hosts have been told of that sending, unless it ended at once. */
   private @Nullable SentAttempt sent;
 
-  Delivery(Deliveries deliveries, Sender sender, Owner owner) {
-    super(owner);
+  Delivery(Deliveries deliveries, Sender sender, Owner owner, QueryGuard guard) {
+    super(owner, guard);
     this.deliveries = deliveries;
     this.loop = deliveries.context.loop();
     this.sender = sender;
@@ -112,17 +112,24 @@ final class Delivery extends SentQuery {
         new LeaderSearch(deliveries.shards, ShardCalls.QUERY) {
           @Override
           protected void send(String node, long leftNanos) {
-            sendTo(node, leftNanos);
+            int pipeline = guard.pipeline();
+            try {
+              if (!guard.isBrokenOff()) {
+                sendTo(node, leftNanos);
+              }
+            } catch (RuntimeException bug) {
+              guard.onBug(pipeline, bug);
+            }
           }
 
           @Override
           protected void sendByDetour(String follower, Detour.Builder detour, long leftNanos) {
-            sendThrough(follower, detour, leftNanos);
+            guard.run(() -> sendThrough(follower, detour, leftNanos));
           }
 
           @Override
           protected void giveUp(Failure failure) {
-            onAttemptFailed(failure);
+            guard.run(() -> onAttemptFailed(failure));
           }
         };
   }
@@ -131,6 +138,7 @@ final class Delivery extends SentQuery {
   void begin(long nowNanos) {
     checkState(holder == Holder.NOBODY, "a delivery is used again while %s has it", holder);
     deadlineNanos = nowNanos + deliveries.timeoutNanos;
+    calls = 0;
   }
 
   void send(Route destination, long nowNanos) {
@@ -188,6 +196,17 @@ final class Delivery extends SentQuery {
     deliveries.remove(attempt);
     holder = Holder.ABANDONED;
     search.onFailed(Code.OUTCOME_UNKNOWN.because("the database did not answer in time"));
+  }
+
+  /**
+   * Has its host give up a pipeline that has been broken off, with any lock that its stream has.
+   */
+  void withdraw() {
+    deliveries.remove(attempt);
+    CompletableFuture<?> settled = calls == 0 ? completedFuture(null) : callSettle();
+    if (!baton.isEmpty() && !Queries.isClose(requests)) {
+      var _ = settled.whenComplete((_, _) -> sender.closeStream());
+    }
   }
 
   private void attempt(long nowNanos) {
@@ -285,7 +304,7 @@ final class Delivery extends SentQuery {
   }
 
   @Override
-  public void succeed(Buffer answer) {
+  void onSuccess(Buffer answer) {
     Outlet from = takeOutlet();
     if (from != null) {
       succeedBeside(from, answer);
@@ -299,7 +318,7 @@ final class Delivery extends SentQuery {
     if (mayHaveHungUp() && leavesWriteLock(answer)) {
       Buffer kept = answer.share();
       var look = hangUpCheck().run().whenCompleteAsync((_, _) -> {}, loop);
-      Futures.on(loop, look, _ -> deliver(leader, kept));
+      Futures.on(loop, look, _ -> guard.run(() -> deliver(leader, kept)));
     } else {
       deliver(leader, answer);
     }
@@ -350,12 +369,12 @@ final class Delivery extends SentQuery {
    * this.
    */
   @Override
-  public void fail(Failure failure) {
+  void onRefusal(Failure failure) {
     Outlet from = takeOutlet();
     if (from != null) {
       from.cross(() -> fail(failure));
     } else if (takeBack()) {
-      loop.execute(() -> search.onFailed(failure));
+      loop.execute(guard.around(() -> search.onFailed(failure)));
     }
   }
 
@@ -403,15 +422,13 @@ final class Delivery extends SentQuery {
         callSettle(),
         settlement -> {
           deliveries.remove(attempt);
-          onSettled(settlement, unknown, wasHarmless);
+          guard.run(() -> onSettled(settlement, unknown, wasHarmless));
         },
         failure -> {
           deliveries.remove(attempt);
-          if (failure.code() == Code.OUTCOME_UNKNOWN && mayCall(loop.nanoTime())) {
-            settle(unknown, wasHarmless);
-          } else {
-            sender.onUndelivered(unknown);
-          }
+          boolean goesOn = failure.code() == Code.OUTCOME_UNKNOWN && mayCall(loop.nanoTime());
+          guard.run(
+              goesOn ? () -> settle(unknown, wasHarmless) : () -> sender.onUndelivered(unknown));
         });
   }
 
@@ -436,7 +453,10 @@ final class Delivery extends SentQuery {
     } else if (settlement.getNotAppliedWithinNanos() <= elapsed + elapsed / DRIFT_DIVISOR) {
       sender.onUndelivered(unknown);
     } else {
-      Futures.on(loop, wasHarmless, it -> onNotApplied(it || settlement.getQuarantined()));
+      Futures.on(
+          loop,
+          wasHarmless,
+          it -> guard.run(() -> onNotApplied(it || settlement.getQuarantined())));
     }
   }
 

@@ -31,7 +31,7 @@ final class LoneRead extends SentQuery {
   private String host = "";
 
   LoneRead(Deliveries deliveries, Delivery toLeader, RoutedQuery sender) {
-    super(toLeader.owner);
+    super(toLeader.owner, toLeader.guard);
     this.deliveries = deliveries;
     this.toLeader = toLeader;
     this.sender = sender;
@@ -119,12 +119,12 @@ final class LoneRead extends SentQuery {
   }
 
   @Override
-  public void succeed(Buffer answer) {
+  void onSuccess(Buffer answer) {
     sender.onDelivered(host, answer);
   }
 
   @Override
-  public void fail(Failure failure) {
+  void onRefusal(Failure failure) {
     if (failure.code() == Code.OVERLOADED) {
       sender.onUndelivered(failure);
     } else {

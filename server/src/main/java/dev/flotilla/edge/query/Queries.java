@@ -12,7 +12,6 @@ import dev.flotilla.edge.locate.DatabaseName;
 import dev.flotilla.edge.locate.Locator;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.Grants;
-import dev.flotilla.protocol.Owner;
 import dev.flotilla.protocol.ShardCalls;
 import dev.flotilla.protocol.TableAction;
 import dev.flotilla.runtime.Buffer;
@@ -227,8 +226,7 @@ public final class Queries {
       Access access, String baton, Buffer requests, Caller caller) {
     Loop loop = deliveries.context.loop();
     FutureAnswer answer = new FutureAnswer(loop);
-    RoutedQuery query =
-        new RoutedQuery(this, answer, Owner.startingOn(loop), caller.endsWithEdge());
+    RoutedQuery query = new RoutedQuery(this, answer, loop, caller.endsWithEdge());
     query.prepare(caller, access, baton, requests, caller.idempotencyKey());
     query.submit(loop.nanoTime());
     return answer.result;

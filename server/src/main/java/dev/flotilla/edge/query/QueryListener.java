@@ -13,4 +13,9 @@ public interface QueryListener {
   void onAnswer(Route database, String servedBy, Buffer answer);
 
   void onFailure(Failure failure);
+
+  /** The edge's own code has thrown. This comes in a task of the loop where the pipeline began. */
+  default void onBroken(Failure failure) {
+    onFailure(failure);
+  }
 }

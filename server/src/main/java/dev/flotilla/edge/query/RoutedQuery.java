@@ -25,13 +25,16 @@ import org.jspecify.annotations.Nullable;
  * loop than the node's.
  */
 public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender {
+  public final Owner owner;
+  public final QueryGuard guard;
+
   private final Queries queries;
   private final Loop loop;
   private final QueryListener listener;
-  private final Owner owner;
   private final Delivery delivery;
   private final LoneRead read;
-  private final Runnable sendToLeader = this::sendToLeader;
+  private final Runnable sendToLeader;
+  private final Runnable takeTurn = this::takeTurn;
   private @Nullable Client client;
   private @Nullable Access access;
   private String servedBy = "";
@@ -42,13 +45,16 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
   /** Why the last route failed, so that a search that starts with it need not try it again. */
   private @Nullable Failure refusal;
 
-  public RoutedQuery(Queries queries, QueryListener listener, Owner owner, boolean endsWithEdge) {
+  /** Its pipelines begin and end on {@code home}. */
+  public RoutedQuery(Queries queries, QueryListener listener, Loop home, boolean endsWithEdge) {
     this.queries = queries;
     this.loop = queries.deliveries.context.loop();
     this.listener = listener;
-    this.owner = owner;
-    this.delivery = new Delivery(queries.deliveries, this, owner);
+    this.owner = Owner.startingOn(home);
+    this.guard = new QueryGuard(home, this::breakOff);
+    this.delivery = new Delivery(queries.deliveries, this, owner, guard);
     delivery.endsWithEdge = endsWithEdge;
+    this.sendToLeader = guard.around(this::sendToLeader);
     this.read = new LoneRead(queries.deliveries, delivery, this);
   }
 
@@ -103,7 +109,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
 
   /** False if a host may still look at it, or at its requests. */
   public boolean isReusable() {
-    return delivery.isReusable();
+    return delivery.isReusable() && !guard.isSpoiled();
   }
 
   @Override
@@ -118,11 +124,15 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
 
   @Override
   public void refuse(Failure overloaded) {
-    listener.onFailure(overloaded);
+    guard.run(() -> listener.onFailure(overloaded));
   }
 
   @Override
   public void run() {
+    guard.run(takeTurn);
+  }
+
+  private void takeTurn() {
     Route route = queries.readyRoute(access());
     if (route == null) {
       search();
@@ -192,14 +202,25 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     Futures.on(
         loop,
         queries.onObject(access(), this::tryRoute),
-        answer -> {
-          access().lastRoute = delivery.route;
-          listener.onAnswer(delivery.route, servedBy, answer);
-        },
-        failure -> {
-          refusal = null;
-          listener.onFailure(failure);
-        });
+        answer -> guard.run(() -> onFound(answer)),
+        failure -> guard.run(() -> onNotFound(failure)));
+  }
+
+  private void onFound(Buffer answer) {
+    access().lastRoute = delivery.route;
+    listener.onAnswer(delivery.route, servedBy, answer);
+  }
+
+  private void onNotFound(Failure failure) {
+    refusal = null;
+    listener.onFailure(failure);
+  }
+
+  /** No step of the pipeline runs any more, so the node's loop can have what is left of it. */
+  private void breakOff(Failure failure) {
+    owner.giveUp();
+    loop.execute(delivery::withdraw);
+    listener.onBroken(failure);
   }
 
   private CompletableFuture<Buffer> tryRoute(Route route) {
@@ -211,7 +232,7 @@ public final class RoutedQuery implements QueryScheduler.Entry, Delivery.Sender 
     CompletableFuture<Buffer> outcome = new CompletableFuture<>();
     trial = outcome;
     // The search's futures would swallow a broken invariant.
-    loop.runOrHalt(() -> sendAlong(route));
+    loop.runOrHalt(() -> guard.run(() -> sendAlong(route)));
     return outcome;
   }
 

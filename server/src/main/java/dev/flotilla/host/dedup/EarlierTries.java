@@ -10,6 +10,7 @@ import dev.flotilla.object.DatabaseObject;
 import dev.flotilla.object.Repeats;
 import dev.flotilla.object.port.PipelinePeek;
 import dev.flotilla.protocol.EdgeCalls;
+import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.shard.Attempts;
@@ -39,7 +40,7 @@ public final class EarlierTries implements LeaderFeature {
   private final ShardLeader leader;
   private final PipelinePeek peek = new PipelinePeek();
 
-  /** Names this leader's clock. */
+  /** Names this leader's clock, by its node and the nanosecond at which it began. */
   private final long id;
 
   /** What other leaders have logged, of any database that is here, is from before this. */
@@ -48,8 +49,8 @@ public final class EarlierTries implements LeaderFeature {
   public EarlierTries(NodeContext context, ShardLeader leader) {
     this.context = context;
     this.leader = leader;
-    this.id = context.random().nextLong();
     this.inheritedNanos = context.loop().nanoTime();
+    this.id = 31 * new NodeClock(context.loop()).at(inheritedNanos) + context.name().hashCode();
   }
 
   @Override

@@ -98,8 +98,8 @@ public final class QueryGates implements QueryCall.Handler {
       if (waits(call, leadership.leader, hasWaited)) {
         return;
       }
-    } catch (Failure refusal) {
-      call.fail(refusal);
+    } catch (RuntimeException thrown) {
+      call.fail(Failure.contain(thrown));
       return;
     }
     DatabaseObject object;
@@ -109,12 +109,20 @@ public final class QueryGates implements QueryCall.Handler {
       if (isTakenAsRepeat(call, leadership, object, order)) {
         return;
       }
+      if (!(call.triedOn instanceof ReadSource)) {
+        leadership.countQuery(call, object.database());
+      }
     } catch (Failure refusal) {
       Futures.on(loop, leadership.leader.refuse(refusal), _ -> {}, call::fail);
       return;
-    }
-    if (!(call.triedOn instanceof ReadSource)) {
-      leadership.countQuery(call, object.database());
+    } catch (RuntimeException bug) {
+      Failure failure = Failure.contain(bug);
+      leadership
+          .leader
+          .awake(call.route.getSequence())
+          .ifPresent(it -> it.endTransaction(call.baton));
+      call.fail(failure);
+      return;
     }
     object.query(call);
   }

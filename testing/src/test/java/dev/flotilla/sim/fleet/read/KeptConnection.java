@@ -4,7 +4,6 @@ import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
 import dev.flotilla.edge.query.QueryListener;
 import dev.flotilla.edge.query.RoutedQuery;
-import dev.flotilla.protocol.Owner;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Loop;
@@ -18,8 +17,7 @@ final class KeptConnection implements QueryListener {
   private final Runnable send;
 
   KeptConnection(Loop loop, Queries queries, Access access, Supplier<Buffer> pipeline) {
-    RoutedQuery query =
-        new RoutedQuery(queries, this, Owner.startingOn(loop), /* endsWithEdge= */ false);
+    RoutedQuery query = new RoutedQuery(queries, this, loop, /* endsWithEdge= */ false);
     this.loop = loop;
     this.send =
         () -> {
