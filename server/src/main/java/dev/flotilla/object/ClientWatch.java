@@ -12,6 +12,7 @@ import dev.flotilla.wire.shard.Attempts;
 import io.micrometer.core.instrument.Counter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -55,7 +56,7 @@ final class ClientWatch {
   }
 
   /** A request that its edge is asked about. */
-  static final class Case {
+  private static final class Case {
     private final Request request;
     private final Engine engine;
     private final Attempt attempt;
@@ -83,6 +84,7 @@ final class ClientWatch {
   private final Loop loop;
   private final Counter held;
   private final Map<Way, Line> lines = new LinkedHashMap<>();
+  private final Map<Request, Case> byRequest = new HashMap<>();
 
   ClientWatch(NodeContext context) {
     this.context = context;
@@ -113,9 +115,7 @@ final class ClientWatch {
 
   /** Has its edge asked about a request from now on, if its last word is no longer new. */
   void watch(Request request, Engine engine, long nowNanos) {
-    if (request.inquiry == null
-        && request.client.ageNanos(nowNanos) >= TICK.toNanos()
-        && hasEdge(request)) {
+    if (request.client.ageNanos(nowNanos) >= TICK.toNanos() && hasEdge(request)) {
       var _ = caseOf(request, engine);
     }
   }
@@ -125,24 +125,23 @@ final class ClientWatch {
   }
 
   private Case caseOf(Request request, Engine engine) {
-    if (request.inquiry == null) {
-      if (lines.isEmpty()) {
-        loop.schedule(TICK, this::tick);
-      }
-      Way way = new Way(request.call.edgeNode, request.call.edge);
-      Line line = lines.get(way);
-      boolean isNew = line == null;
-      if (line == null) {
-        line = new Line(way.node);
-        lines.put(way, line);
-      }
-      request.inquiry = new Case(request, engine, line);
-      line.cases.add(request.inquiry);
-      if (isNew) {
-        askSoon(line);
-      }
+    Case known = byRequest.get(request);
+    if (known != null) {
+      return known;
     }
-    return request.inquiry;
+    if (lines.isEmpty()) {
+      loop.schedule(TICK, this::tick);
+    }
+    Line line =
+        lines.computeIfAbsent(
+            new Way(request.call.edgeNode, request.call.edge), way -> new Line(way.node));
+    Case it = new Case(request, engine, line);
+    byRequest.put(request, it);
+    line.cases.add(it);
+    if (line.cases.size() == 1) {
+      askSoon(line);
+    }
+    return it;
   }
 
   private void tick() {
@@ -163,14 +162,14 @@ final class ClientWatch {
   }
 
   /** Forgets the others. The result is a copy, since ending one request may start another. */
-  private static List<Case> openCases(Line line) {
+  private List<Case> openCases(Line line) {
     for (Case it : line.cases) {
       if (it.isOver()) {
-        it.request.inquiry = null;
+        byRequest.remove(it.request);
         release(it, lostTouch());
       }
     }
-    line.cases.removeIf(it -> it.request.inquiry != it);
+    line.cases.removeIf(Case::isOver);
     return List.copyOf(line.cases);
   }
 

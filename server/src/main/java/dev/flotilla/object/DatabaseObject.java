@@ -46,6 +46,7 @@ public final class DatabaseObject {
       Resources resources,
       RequestShares requests,
       StreamShares streams,
+      ClientWatch clients,
       Watchdog watchdog,
       Consumer<DatabaseObject> onStopped) {}
 
@@ -81,7 +82,7 @@ public final class DatabaseObject {
     this.stage = new CommitStage(node.resources.context, database, log, pace, events);
     this.requests = new ActiveRequests(node.resources, node.requests, database);
     this.streams = new IdleStreams(node.resources.context, database, node.streams, engine::close);
-    this.replies = new Replies(node.resources, database, engine, requests, streams);
+    this.replies = new Replies(node.resources, node.clients, database, engine, requests, streams);
     this.gate = new OutputGate(database, replies);
   }
 
@@ -420,7 +421,7 @@ public final class DatabaseObject {
     @Override
     public @Nullable CompletableFuture<?> holdForEdge(Request request) {
       Need need = engine.hasPublished(request) ? Need.TOKEN : Need.CLIENT;
-      return node.resources.clients.hold(request, engine, need);
+      return node.clients.hold(request, engine, need);
     }
 
     @Override

@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 final class Replies {
 
   private final Resources node;
+  private final ClientWatch clients;
   private final OpenDatabase database;
   private final Engine engine;
   private final ActiveRequests requests;
@@ -35,11 +36,13 @@ final class Replies {
 
   Replies(
       Resources node,
+      ClientWatch clients,
       OpenDatabase database,
       Engine engine,
       ActiveRequests requests,
       IdleStreams streams) {
     this.node = node;
+    this.clients = clients;
     this.database = database;
     this.engine = engine;
     this.requests = requests;
@@ -75,7 +78,7 @@ final class Replies {
   }
 
   private void answerIfWanted(Request request) {
-    CompletableFuture<Void> hold = node.clients.hold(request, engine, Need.TOKEN);
+    CompletableFuture<Void> hold = clients.hold(request, engine, Need.TOKEN);
     if (hold == null) {
       answerUnwritten(request);
     } else {

@@ -91,9 +91,6 @@ final class Request {
   @Nullable Request older;
   @Nullable Request newer;
 
-  /** Set while the {@link ClientWatch} asks its edge about it. */
-  ClientWatch.@Nullable Case inquiry;
-
   /** Whether its session has begun the pipeline, and has not been rewound since. */
   boolean started;
 
