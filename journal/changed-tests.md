@@ -561,3 +561,11 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | Test | Change |
 |---|---|
 | Two tests of `SocketTest`, and `DeliveryTest.anAttemptThatIsBeingSettledIsVouchedForButNotAwaited` | They leave the edge's clock, a new field, out of the answer that they compare. |
+
+## A failed COMMIT ends its transaction
+
+| Test | Change |
+|---|---|
+| `LockingTest.lostTransactionFailsUntilRollback`, `LimitsTest.limitNeverLeavesAStatementHalfDone` | They send their `COMMIT` after their other statements, which must still get `TRANSACTION_LOST`. So must the `COMMIT`. |
+| `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored` | Its second `COMMIT` must now fail for want of a transaction. |
+| `RefusedReleaseTest.soDoesADiskThatFillsOnceSqliteHasCommitted` | Its case with a `COMMIT` is now in `FailedCommitTest`, which also checks that nothing of the transaction is kept or billed. |

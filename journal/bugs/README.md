@@ -12,6 +12,7 @@ Some of the files share a cause.
 
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
+| [A refused COMMIT waited for a ROLLBACK that Knex never sends, and wrecked a replica's migration](refused-commit-waits-for-rollback.md) | Reads are never refused for storage, and foreign keys are off only while `migrate()` runs | fixed | `FailedCommitTest`, and `e2e/src/api/failed-commits.ts` | One more field in a baton, which a host of level 6 ignores. |
 | [Four clients lose a transaction or an argument's name](clients-lose-transactions.md) | Acknowledged writes survive, and a transaction commits whole or not at all | open, in the clients | Four scripts in `e2e/known`, expected to fail | none |
 | [A rate limit refused the sync after a replica's BEGIN, and its later writes were lost](replica-begin-sync-refused.md) | LibSQL's own syncs pass whenever their statement did | fixed | `SyncsAfterStatementsTest` | While a database is awake, no limit refuses a known replica's first five calls for a version, or a poll that brings nothing. |
 | [nginx sent a DELETE twice, and the second deleted a newer database](nginx-repeats-delete.md) | A database is there until a delete is sent | fixed | "passes a change on only if no edge has got it" in `e2e/src/proxies.test.ts` | A `DELETE` or a `PUT` gets 502 if its edge fails under it. |

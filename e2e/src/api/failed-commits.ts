@@ -1,7 +1,12 @@
+import { createClient } from "@libsql/client";
+import KnexLibsql from "@libsql/knex-libsql";
 import { connect } from "@tursodatabase/serverless";
+import knex from "knex";
+import Libsql from "libsql";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
 import { configure } from "../support/reshape.js";
+import { newReplicaPath } from "../support/turso-replica.js";
 import { cluster } from "./cluster.js";
 
 const TABLES = `CREATE TABLE parent (id INTEGER PRIMARY KEY);
@@ -12,7 +17,58 @@ async function open() {
   return { database, client: connect({ url: database.url(), authToken: database.token }) };
 }
 
+const LARGE = "CREATE TABLE large AS SELECT zeroblob(200000)";
+
+async function nearlyFull() {
+  const database = await cluster.newDatabase(TABLES);
+  await configure(database, { size_limit: "100kb" });
+  return database;
+}
+
 describe("a COMMIT that its host fails", () => {
+  for (const scheme of ["http", "ws"]) {
+    it(`leaves Knex able to go on, over ${scheme}`, async (test) => {
+      const database = await nearlyFull();
+      const filename = `${database.url().replace(/^http/, scheme)}?authToken=${database.token}`;
+      const db = knex({ client: KnexLibsql, useNullAsDefault: true, connection: { filename } });
+      test.after(() => db.destroy());
+      await assert.rejects(
+        db.transaction((open) => open.raw(LARGE)),
+        /size_limit/,
+      );
+
+      await db("parent").insert({ id: 2 });
+      assert.deepEqual(await database.column("SELECT id FROM parent"), [2]);
+    });
+  }
+
+  it("is named by a replica's migrate(), which leaves foreign keys on", async () => {
+    const database = await nearlyFull();
+    const url = `file:${await newReplicaPath()}`;
+    const client = createClient({ url, syncUrl: database.url(), authToken: database.token });
+    await assert.rejects(client.migrate([LARGE]), /size_limit/);
+
+    await assert.rejects(client.execute("INSERT INTO child VALUES (1)"), /FOREIGN KEY/);
+    await client.execute("INSERT INTO parent VALUES (2)");
+    assert.deepEqual(await database.column("SELECT id FROM parent"), [2]);
+  });
+
+  for (const isReplica of [false, true]) {
+    it(`is named by libsql's transaction(), ${isReplica ? "with" : "without"} a file`, async () => {
+      const database = await nearlyFull();
+      const options = { authToken: database.token, syncUrl: isReplica ? database.url() : "" };
+      const path = isReplica ? await newReplicaPath() : database.url();
+      const db = new Libsql(path, options as Libsql.Options);
+      assert.throws(
+        db.transaction(() => db.exec(LARGE)),
+        /size_limit/,
+      );
+
+      db.transaction(() => db.exec("INSERT INTO parent VALUES (2)"))();
+      assert.deepEqual(await database.column("SELECT id FROM parent"), [2]);
+    });
+  }
+
   for (const way of ["exec", "run"] as const) {
     it(`needs no ROLLBACK, which Go's pool would not send, through ${way}`, async () => {
       const { database, client } = await open();

@@ -291,9 +291,11 @@ class LimitsTest extends SessionFixture {
             "UPDATE t SET a = a || 'e' RETURNING a")) {
       client.run("BEGIN");
       assertThat(client.error(write)).as(write).containsAnyOf("limit", "trigger", "too complex");
-      if (client.send(execute("COMMIT")).hasError()) {
-        assertThat(client.error("SELECT 1")).startsWith("TRANSACTION_LOST");
+      if (client.send(execute("SELECT 1")).hasError()) {
+        assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
         client.run("ROLLBACK");
+      } else {
+        client.run("COMMIT");
       }
       assertThat(client.query(content)).as(write).isEqualTo(before);
     }

@@ -283,8 +283,9 @@ public final class Runner {
   /** Runs the statement to its end, or else to a busy write lock, and then returns false. */
   public boolean advance() {
     Prepared prepared = execution.prepared();
-    if (transaction.isLost()) {
-      // Only the client's ROLLBACK comes this far, and nothing is left for it to undo.
+    if (prepared.kind() == Kind.ROLLBACK
+        && (transaction.isLost() || transaction.hasFailedCommit())) {
+      // Nothing is left for it to undo.
       transaction.onFinished();
       prepared.release();
       endExecution();
@@ -428,6 +429,7 @@ public final class Runner {
         .setLastInsertRowid(history.lastInsertRowid())
         .setChanges(history.changes())
         .setTotalChanges(history.totalChanges())
+        .setHasFailedCommit(transaction.hasFailedCommit())
         .build();
   }
 
@@ -436,6 +438,7 @@ public final class Runner {
   }
 
   public void unpack(StreamState state) {
+    transaction.setFailedCommit(state.getHasFailedCommit());
     sandbox.guard().setForeignKeysOn(!state.getForeignKeysOff());
     connection.setHistory(
         new Connection.History(

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>When a limit or a fault rolls an explicit transaction back, it is <em>lost</em>: the client
  * may already have sent its next statements, which must not run in autocommit. They fail until the
- * client's own ROLLBACK.
+ * client's own ROLLBACK or COMMIT.
+ *
+ * <p>A COMMIT that fails for good ends its transaction, since Knex and Go's {@code database/sql}
+ * send nothing after it. Other clients do send a ROLLBACK, whose error would hide the first, so
+ * that still succeeds.
  */
 public final class Transaction {
   private final Connection connection;
@@ -35,6 +39,11 @@ public final class Transaction {
   private @Nullable SqlFailure halted;
 
   private long haltedNanos;
+
+  /** Whether the latest statement is a COMMIT, of which no failure has been told yet. */
+  private boolean isCommitting;
+
+  private boolean hasFailedCommit;
 
   /** Whether the statement that compiles is in a transaction that has yet to read or write. */
   private boolean compilesUnpinned;
@@ -157,8 +166,7 @@ public final class Transaction {
   }
 
   public void rollBack() {
-    lost = null;
-    halted = null;
+    onFinished();
     if (!connection.isAutocommit()) {
       freshness.onRolledBack();
       file.onRollingBack();
@@ -212,6 +220,7 @@ public final class Transaction {
 
   /** Throws if the transaction is lost or halted, unless a statement of this kind ends that. */
   void checkTakes(Kind kind) {
+    isCommitting = kind == Kind.COMMIT;
     if (lost != null && kind != Kind.ROLLBACK) {
       throw lost;
     }
@@ -224,6 +233,29 @@ public final class Transaction {
   void onFinished() {
     lost = null;
     halted = null;
+    hasFailedCommit = false;
+  }
+
+  /**
+   * The client's latest statement has failed. As in SQLite, a COMMIT may be tried again after a
+   * deferred foreign key or a busy lock.
+   */
+  public void onFailed(SqlFailure failure) {
+    boolean mayTryAgain = lost == null && failure.isAboutConstraintOrLock();
+    if (isCommitting && isOpen() && !mayTryAgain) {
+      rollBack();
+      hasFailedCommit = true;
+    }
+    isCommitting = false;
+  }
+
+  /** Whether no statement has finished since a COMMIT failed and ended its transaction. */
+  boolean hasFailedCommit() {
+    return hasFailedCommit;
+  }
+
+  void setFailedCommit(boolean hasFailedCommit) {
+    this.hasFailedCommit = hasFailedCommit;
   }
 
   public boolean isHalted() {

@@ -116,6 +116,7 @@ final class Pipeline {
         WireWriter.end(out, responseAt);
       } catch (SqlFailure failure) {
         out.truncate(resultAt);
+        onFailed(failure);
         answer.writeError(
             StreamResult.ERROR_FIELD_NUMBER, push == null ? failure : push.giveUp(failure));
       }
@@ -260,6 +261,12 @@ final class Pipeline {
         ownsTransaction || !session.inTransaction() || session.runner().transaction().isHalted();
   }
 
+  private void onFailed(SqlFailure failure) {
+    if (session.inTransaction()) {
+      session.runner().transaction().onFailed(failure);
+    }
+  }
+
   /**
    * For a script or a batch that has ended in a failure. Its app may not know of the transaction
    * that it began or resumed, in which the app's later writes would never commit.
@@ -349,6 +356,7 @@ final class Pipeline {
         if (push != null && !push.goesOnAfter(failure)) {
           throw failure;
         }
+        onFailed(failure);
         entry = beginEntry(out, BatchResult.STEP_ERRORS_FIELD_NUMBER);
         answer.writeError(MAP_VALUE, failure);
         batch.failed();
@@ -377,6 +385,7 @@ final class Pipeline {
     try {
       return runScript(script);
     } catch (SqlFailure failure) {
+      onFailed(failure);
       haltOwnTransaction(failure);
       throw failure;
     }

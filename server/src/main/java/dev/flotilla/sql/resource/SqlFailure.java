@@ -130,6 +130,10 @@ public final class SqlFailure extends RuntimeException {
     return code.equals(Code.SQLITE_CONSTRAINT.name()) || code.equals(Code.SQLITE_TOOBIG.name());
   }
 
+  public boolean isAboutConstraintOrLock() {
+    return code.equals(Code.SQLITE_CONSTRAINT.name()) || code.startsWith(Code.SQLITE_BUSY.name());
+  }
+
   public boolean isCorruption() {
     return code.equals(ResultCode.name(ResultCode.CORRUPT));
   }

@@ -141,11 +141,11 @@ class LockingTest extends SessionFixture {
         .startsWith("SQLITE_INTERRUPT")
         .contains("30000 ms");
     assertThat(database.isIdle()).isTrue();
-    for (String later :
-        List.of("INSERT INTO t VALUES (3)", "SELECT 1", "COMMIT", "BEGIN", "ROLLBACK TO x")) {
+    for (String later : List.of("INSERT INTO t VALUES (3)", "SELECT 1", "BEGIN", "ROLLBACK TO x")) {
       assertThat(other.error(later)).startsWith("TRANSACTION_LOST");
       assertThat(other.session.inTransaction()).isTrue();
     }
+    assertThat(other.error("COMMIT")).startsWith("TRANSACTION_LOST");
     other.run("ROLLBACK");
     assertThat(other.query("SELECT a FROM t")).isEqualTo("1");
     assertThat(database.commits).isEmpty();

@@ -6,7 +6,6 @@ import dev.flotilla.sql.SessionFixture;
 import dev.flotilla.sql.resource.SqlFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction that SAVEPOINT began, and whose RELEASE fails. */
@@ -42,16 +41,15 @@ class RefusedReleaseTest extends SessionFixture {
     assertLostAndUnbilled(client);
   }
 
-  @ParameterizedTest
-  @CsvSource({"SAVEPOINT o, RELEASE o", "BEGIN, COMMIT"})
-  void soDoesADiskThatFillsOnceSqliteHasCommitted(String begin, String end) {
+  @Test
+  void soDoesADiskThatFillsOnceSqliteHasCommitted() {
     Client client = connect(SCHEMA);
-    client.run(begin, DEBIT, "CREATE TABLE u (a)");
+    client.run("SAVEPOINT o", DEBIT, "CREATE TABLE u (a)");
     database.beforeTakingCommit =
         () -> {
           throw SqlFailure.Code.SQLITE_FULL.because("no room");
         };
-    assertThat(client.error(end)).startsWith("SQLITE_FULL");
+    assertThat(client.error("RELEASE o")).startsWith("SQLITE_FULL");
     database.beforeTakingCommit = () -> {};
     assertLostAndUnbilled(client);
   }

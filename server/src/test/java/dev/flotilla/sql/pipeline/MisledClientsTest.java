@@ -29,7 +29,7 @@ final class MisledClientsTest extends SessionFixture {
 
     client.run("DROP TABLE IF EXISTS `parent`");
     assertThat(client.error("COMMIT")).contains("before any BEGIN");
-    assertThat(client.error("COMMIT")).startsWith("TRANSACTION_LOST");
+    assertThat(client.error("COMMIT")).contains("no transaction is active");
     client.run("ROLLBACK");
     assertThat(client.query("SELECT * FROM child")).isEqualTo("1");
 

@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Finds a tracked client's {@code COMMIT} that its host has failed for good, as for a limit. The
- * host would then wait for a {@code ROLLBACK}, which Go's {@code database/sql} never sends.
+ * Finds a tracked client's {@code COMMIT} that a host of level 6 has failed for good, as for a
+ * limit. That host would then wait for a {@code ROLLBACK}, which Go's {@code database/sql} never
+ * sends. Later hosts end the transaction themselves.
  */
 final class FailedCommit {
   private static final int MAX_REQUEST_BYTES = 2_048;

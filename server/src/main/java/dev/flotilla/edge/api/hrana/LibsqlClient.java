@@ -157,7 +157,7 @@ final class LibsqlClient {
     if (closing == null) {
       return redirect(answer, baton);
     }
-    if (wasInTransaction && isInTransaction(baton)) {
+    if (wasInTransaction && (isInTransaction(baton) || awaitsRollback(answer, baton))) {
       return keepingTransaction(answer, baton, closer);
     }
     boolean loses = ClosingBatch.losesTransaction(answer);
@@ -168,6 +168,15 @@ final class LibsqlClient {
       closer.accept(baton);
     }
     return redirect(ClosingBatch.closedWith(answer, loses ? NEEDS_BEGIN : null, ""), baton);
+  }
+
+  /**
+   * Its {@code transaction()} sends a ROLLBACK after a failed COMMIT, and throws that one's error.
+   */
+  private static boolean awaitsRollback(Buffer answer, String baton) {
+    Baton parsed = BatonFlags.parse(baton);
+    return (parsed.getState().getHasFailedCommit() || parsed.getBequest().getHasFailedCommit())
+        && ClosingBatch.errorIn(answer) != null;
   }
 
   /** The client keeps its baton if its close fails, and otherwise only its URL. */
