@@ -17,3 +17,5 @@ The outside test of the builders' features found it, with `ORDER BY … LIMIT 1`
 | When it fails, look at the program | Chosen. If the row could still have been left out, the error says how to write the step. |
 
 The first try ignored an error while it read the program. On a real node that let the old answer through, since a statement on the loop may not be compiled there, and must go to a worker. The unit test had passed.
+
+A tester of the fix then lost a sound step's message to a sorted subquery in a later column. Only a table that was opened before the call counts now.

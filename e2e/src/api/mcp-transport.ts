@@ -110,7 +110,7 @@ describe("the messages of flotilla mcp", () => {
     });
     assert.equal((await ask(tool(1, "write", insert("early")))).result?.isError, false);
     send("");
-    for (const line of ["{", "{} {}", "[]", "7", '{"id": {}, "method": "ping"}']) {
+    for (const line of ["{", "{} {}", "[]", "7", "\0\0\0{\0\0", '{"id": {}, "method": "ping"}']) {
       const { id, error } = await ask(line);
       assert.deepEqual([id, typeof error?.code], [null, "number"], line);
     }

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.NullNode;
 import io.modelcontextprotocol.spec.McpSchema.ErrorCodes;
 import java.io.ByteArrayInputStream;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -55,8 +56,8 @@ final class McpLines {
     }
     try {
       return json.reader().with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS).readTree(bytes);
-    } catch (JsonProcessingException e) {
-      throw new BadLine(NullNode.getInstance(), ErrorCodes.PARSE_ERROR, e.getOriginalMessage());
+    } catch (JsonProcessingException | CharConversionException _) {
+      throw new BadLine(NullNode.getInstance(), ErrorCodes.PARSE_ERROR, "the line is not JSON");
     }
   }
 
@@ -70,7 +71,7 @@ final class McpLines {
           }
         }
       }
-    } catch (JsonProcessingException _) {
+    } catch (JsonProcessingException | CharConversionException _) {
       // The refusal then goes without an id, as that of any line that cannot be read.
     }
     return NullNode.getInstance();

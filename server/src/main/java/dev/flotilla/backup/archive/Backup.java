@@ -71,15 +71,6 @@ public record Backup(
     }
   }
 
-  private boolean answers(BlobStore place) {
-    try {
-      var _ = place.has(fleet, "catalog");
-      return true;
-    } catch (Failure _) {
-      return false;
-    }
-  }
-
   /** The archive that has the shard's latest state. For any other, see {@link #placesOf}. */
   public Archive shard(int shard) {
     return placesOf(shard).latest();

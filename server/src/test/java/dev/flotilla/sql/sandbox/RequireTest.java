@@ -51,6 +51,8 @@ final class RequireTest extends SessionFixture {
         "SELECT require((SELECT player FROM last_move) != 'bob', 'no')",
         "SELECT require(count(*) < 1, 'no') FROM last_move",
         "SELECT require(player IN (SELECT player FROM last_move), 'no') FROM moves",
+        "SELECT require(0, 'no'), (SELECT player FROM moves ORDER BY n DESC LIMIT 1)",
+        "SELECT require(0, 'no'), (SELECT n FROM moves UNION SELECT id FROM moves ORDER BY 1)",
         "SELECT 1 UNION ALL SELECT require(0, 'no')",
         "UPDATE moves SET n = require(player != 'bob', 'no')"
       })

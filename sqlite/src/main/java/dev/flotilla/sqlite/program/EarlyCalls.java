@@ -16,6 +16,11 @@ public final class EarlyCalls {
   private final Set<Integer> keeping = new HashSet<>();
 
   private final Set<Integer> losing = new HashSet<>();
+
+  /** What has begun before the call. Anything later belongs to a subquery in another column. */
+  private final Set<Integer> tables = new HashSet<>();
+
+  private final Set<Integer> coroutines = new HashSet<>();
   private boolean isAfterCall;
   private boolean yieldsAfterCall;
   private boolean merges;
@@ -36,15 +41,23 @@ public final class EarlyCalls {
     switch (instruction.opcode()) {
       case "Function" -> isAfterCall |= instruction.p4().startsWith(function + "(");
       case "ResultRow" -> isAfterCall = false;
-      case "Yield" -> yieldsAfterCall |= isAfterCall;
+      case "OpenEphemeral" -> noteBeforeCall(tables, instruction);
+      case "InitCoroutine" -> noteBeforeCall(coroutines, instruction);
+      case "Yield" -> yieldsAfterCall |= isAfterCall && coroutines.contains(instruction.p1());
       case "Compare" -> merges = true;
       case "IdxInsert" -> {
-        if (isAfterCall) {
+        if (isAfterCall && tables.contains(instruction.p1())) {
           keeping.add(instruction.p1());
         }
       }
       case "Delete", "IdxDelete" -> losing.add(instruction.p1());
       default -> {}
+    }
+  }
+
+  private void noteBeforeCall(Set<Integer> begun, Instruction instruction) {
+    if (!isAfterCall) {
+      begun.add(instruction.p1());
     }
   }
 }
