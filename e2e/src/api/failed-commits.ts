@@ -58,7 +58,7 @@ describe("a COMMIT that its host fails", () => {
       const database = await nearlyFull();
       const options = { authToken: database.token, syncUrl: isReplica ? database.url() : "" };
       const path = isReplica ? await newReplicaPath() : database.url();
-      const db = new Libsql(path, options as Libsql.Options);
+      const db = new Libsql(path, options);
       assert.throws(
         db.transaction(() => db.exec(LARGE)),
         /size_limit/,
