@@ -120,6 +120,11 @@ public final class ClientLoop {
     return new Intake(limiter, tenant);
   }
 
+  /** The same, for one that keeps its token until it is answered. */
+  public Intake intake(Access access) {
+    return new Intake(limiter, access.tenant(), access.heapBytes());
+  }
+
   /** A {@link ClientQuery}, as a future. */
   public CompletableFuture<Queries.Result> run(
       Access access, String baton, Buffer requests, Queries.Caller caller) {

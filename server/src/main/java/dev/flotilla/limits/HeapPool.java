@@ -1,7 +1,12 @@
 package dev.flotilla.limits;
 
+import static java.util.Objects.requireNonNull;
+
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.LongSupplier;
 
 /**
  * The parent of a node's pools of heap. Each child shares its own ceiling among tenants, but those
@@ -19,6 +24,22 @@ public final class HeapPool {
     long heldBy(long account);
   }
 
+  /** The children that no one object of a node owns, since each shard's leader draws on them. */
+  public enum Use {
+    /** What listeners may yet ask to be told of. */
+    NOTICES(128),
+    /** What the copies of hot databases may yet catch up from. */
+    RECENT_COMMITS(128),
+    /** The host's own SQL on snapshots, and the files that it makes. */
+    SCRATCH(512);
+
+    private final long bytes;
+
+    Use(long mib) {
+      this.bytes = mib << 20;
+    }
+  }
+
   /** A database that holds no more of a child is not what has filled the heap. */
   public static final long MODEST_BYTES = 1 << 20;
 
@@ -28,11 +49,19 @@ public final class HeapPool {
   private final long capacityBytes;
   private final long reserveBytes;
   private final List<Child> children = new CopyOnWriteArrayList<>();
+  private final Map<Use, FairPool> byUse = new EnumMap<>(Use.class);
 
   /** Modest accounts may pass the capacity by {@code reserveBytes} in all. */
   public HeapPool(long capacityBytes, long reserveBytes) {
     this.capacityBytes = capacityBytes;
     this.reserveBytes = reserveBytes;
+    for (Use use : Use.values()) {
+      byUse.put(use, newChild(use.bytes, FairShare.TWO_THIRDS));
+    }
+  }
+
+  public FairPool childFor(Use use) {
+    return requireNonNull(byUse.get(use));
   }
 
   /** A pool that refuses what either it or this one has no room for. */
@@ -43,6 +72,22 @@ public final class HeapPool {
   /** Counts a pool that has rules of its own. It must ask {@link #admits} too. */
   public void adopt(Child child) {
     children.add(child);
+  }
+
+  /** Counts what is bounded and shared out elsewhere. It only leaves the others less room. */
+  public void count(LongSupplier bytes) {
+    adopt(
+        new Child() {
+          @Override
+          public long total() {
+            return bytes.getAsLong();
+          }
+
+          @Override
+          public long heldBy(long account) {
+            return 0;
+          }
+        });
   }
 
   /**

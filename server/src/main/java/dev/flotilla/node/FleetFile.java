@@ -19,7 +19,6 @@ import dev.flotilla.edge.TrustedProxies;
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
-import dev.flotilla.limits.MemoryBudget;
 import dev.flotilla.object.port.ObjectMemory;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
@@ -327,8 +326,7 @@ public record FleetFile(
 
   /** A fifth of it caches pages, which the budget counts as direct memory. */
   public long effectiveObjectMemoryBytes() {
-    return requireNonNullElse(
-        objectMemoryBytes, MemoryBudget.CONNECTIONS.bytes() / 5 * ObjectMemory.SHARES);
+    return requireNonNullElse(objectMemoryBytes, ObjectMemory.defaultBytes());
   }
 
   public Delays effectiveDelays() {

@@ -103,7 +103,7 @@ public final class Node {
 
   /** One database may hold a third of them. They are started as they are needed. */
   private static final int SQL_THREADS =
-      Math.max(96, 6 * Runtime.getRuntime().availableProcessors());
+      Math.max(SqlWorkers.LEAST_THREADS, 6 * Runtime.getRuntime().availableProcessors());
 
   private static final Duration LAG_PROBE = Duration.ofMillis(100);
   private static final Duration LAG_WORTH_LOGGING = Duration.ofMillis(500);

@@ -6,6 +6,7 @@ import dev.flotilla.protocol.AnswerDigest;
 import dev.flotilla.protocol.BatonFlags;
 import dev.flotilla.protocol.BatonFlags.Tracking;
 import dev.flotilla.runtime.Loop;
+import dev.flotilla.sql.resource.StoredSql;
 import dev.flotilla.wire.move.StreamState;
 import dev.flotilla.wire.shard.Attempt;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +73,9 @@ final class Stream {
     this.connection = null;
     this.inTransaction = false;
     this.holdsLock = false;
-    this.storedSqlBytes = state.getSerializedSize();
-    this.memoryBytes = OWN_BYTES + state.getSerializedSize();
+    this.storedSqlBytes =
+        state.getSerializedSize() + (long) StoredSql.TEXT_BYTES * state.getStoredSqlCount();
+    this.memoryBytes = OWN_BYTES + storedSqlBytes;
   }
 
   Stream(ReadWriteSession connection) {
@@ -119,6 +121,10 @@ final class Stream {
 
   boolean wasLeftBy(Attempt attempt) {
     return leftByEdge == attempt.getEdge() && leftByAttempt == attempt.getNumber();
+  }
+
+  long heapBytes() {
+    return OWN_BYTES + storedSqlBytes;
   }
 
   long heldVersion() {

@@ -2,6 +2,7 @@ package dev.flotilla.object;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Loop;
 import java.util.Collections;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.SequencedSet;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A node's idle streams by tenant. Past their budget, the account whose streams hold the most
@@ -52,7 +54,11 @@ final class StreamShares {
   private long bytes;
   private boolean evictionDue;
 
-  StreamShares(Loop loop, long budgetBytes) {
+  /** The part of {@link #bytes} that is on the heap, for any thread. */
+  private final AtomicLong heapBytes = new AtomicLong();
+
+  StreamShares(Loop loop, HeapPool heap, long budgetBytes) {
+    heap.count(heapBytes::get);
     this.loop = loop;
     this.budgetBytes = budgetBytes;
   }
@@ -64,6 +70,7 @@ final class StreamShares {
       stream.connection.onIdle();
     }
     resize(stream.tenant, share, stream.memoryBytes);
+    heapBytes.setRelease(heapBytes.getPlain() + stream.heapBytes());
     size++;
     if (isOverBudget() && !evictionDue) {
       evictionDue = true;
@@ -78,6 +85,7 @@ final class StreamShares {
       stream.connection.keep();
     }
     resize(stream.tenant, share, -stream.memoryBytes);
+    heapBytes.setRelease(heapBytes.getPlain() - stream.heapBytes());
     size--;
   }
 

@@ -16,7 +16,10 @@ final class WorkerTurn implements TurnRunners.Pace {
   /** The work between two reports of progress counts as this much, whatever the clock says. */
   private static final long LEAST_STEP_NANOS = 4_000;
 
-  /** A long turn is billed as it goes, so that a quota need not wait for its end. */
+  /**
+   * A long turn is billed as it goes, so that a quota need not wait for its end. Its memory is
+   * counted too, since there are many more such turns than cores.
+   */
   private static final long BILLING_NANOS = Duration.ofMillis(100).toNanos();
 
   private final TurnRunners.Pace pace;
@@ -73,6 +76,7 @@ final class WorkerTurn implements TurnRunners.Pace {
     request.workedNanos += nanos;
     if (nowNanos - billedNanos >= BILLING_NANOS) {
       billedNanos = nowNanos;
+      request.connection.keep();
       activity.onWork(pace.takeCpuNanos());
     }
     boolean lockIsUnused = request.connection.hasDoneWithLock();

@@ -63,7 +63,7 @@ public final class EdgeRig {
   private final NodeContext context = world.context("edge");
   private final Tokens tokens = new Tokens(SECRETS, context.loop()::wallMillis);
   private final QueryPort port = new QueryPort(context);
-  private final ClientLoop ownLoop;
+  public final ClientLoop ownLoop;
   private final HttpServer server;
 
   public EdgeRig() {
@@ -140,6 +140,10 @@ public final class EdgeRig {
 
   /** Has the node's loop start its next turn with this many of an account's queries in line. */
   public void flood(long account, int queries) {
+    flood(port.scheduler(), account, queries);
+  }
+
+  public void flood(QueryScheduler scheduler, long account, int queries) {
     QueryScheduler.Entry nothing =
         new QueryScheduler.Entry() {
           private int databases;
@@ -161,10 +165,16 @@ public final class EdgeRig {
           public void refuse(Failure overloaded) {}
         };
     long nowNanos = context.loop().nanoTime();
-    port.scheduler().submit(nothing, nowNanos - Duration.ofSeconds(1).toNanos());
+    scheduler.submit(nothing, nowNanos - Duration.ofSeconds(1).toNanos());
     for (int i = 0; i < queries; i++) {
-      port.scheduler().submit(nothing, nowNanos);
+      scheduler.submit(nothing, nowNanos);
     }
+  }
+
+  /** Beside another account, the tenant has sent more than its next large request may wait for. */
+  public void runUpDebt(Tenant tenant) {
+    ownLoop.limiter.onQuery(Tenant.of(tenant.account() + 1), context.loop().nanoTime());
+    ownLoop.limiter.charge(tenant, 1L << 40);
   }
 
   public String apiToken() {

@@ -14,6 +14,7 @@ import dev.flotilla.runtime.Heap;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.hrana.StreamResult;
 import dev.flotilla.wire.shard.Answer;
+import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,6 +118,22 @@ class HeldMemoryTest extends OneDatabase {
     world.runFor(Duration.ofSeconds(15));
     assertThat(rig.number(database, COUNT)).isOne();
     assertThat(gauge("kept")).isZero();
+  }
+
+  @Test
+  void idleStreamsWithEmptyTextsKeepLittleMoreThanTheyClaim() {
+    Query.Builder texts = Query.newBuilder();
+    IntStream.range(0, 1_000)
+        .forEach(id -> texts.addRequestsBuilder().getStoreSqlBuilder().setSqlId(id));
+
+    long keptMib =
+        Heap.keptMib(() ->
+            IntStream.range(0, 400)
+                .forEach(_ -> rig.run(rig.open(database).addAllRequests(texts.getRequestsList()))));
+
+    assertThat(keptMib).isLessThan(world.context("a").heap().total() / MIB * 3 / 2);
+    world.runFor(Duration.ofMinutes(6));
+    assertThat(world.context("a").heap().total()).isZero();
   }
 
   @Test

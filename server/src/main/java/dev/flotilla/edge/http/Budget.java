@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import dev.flotilla.fleet.Limits;
 import dev.flotilla.fleet.NodeContext;
+import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.HeapPool;
 import dev.flotilla.limits.Holdings;
@@ -42,6 +43,7 @@ public final class Budget {
   /** The capacity, in answers of the largest size. */
   private static final int ANSWERS = 8;
 
+  private static final long UNREAD_BYTES = 96L << 20;
   private static final long MIN_CAPACITY_BYTES = 64L << 20;
 
   private static final Duration CONTENTION = Duration.ofSeconds(30);
@@ -55,6 +57,7 @@ public final class Budget {
     private final Holdings requests = new Holdings();
     private final Holdings answers = new Holdings();
     private final Holdings standing = new Holdings();
+    private final FairPool unread;
     private volatile long contendedUntilNanos;
 
     /** Completes once the last huge message in line has been coded. */
@@ -72,6 +75,7 @@ public final class Budget {
       this.parent = context.heap();
       parent.adopt(this);
       parent.adopt(standing);
+      this.unread = parent.newChild(UNREAD_BYTES, FairShare.TWO_THIRDS);
     }
 
     @Override
@@ -154,6 +158,15 @@ public final class Budget {
    */
   public void holdStanding(Tenant tenant, long bytes) {
     pool.standing.add(tenant, bytes);
+  }
+
+  /** For input that a connection has read, and cannot use yet. Negative to release it. */
+  void holdUnread(Tenant tenant, long bytes) {
+    pool.unread.overdraw(tenant, bytes);
+  }
+
+  boolean hasRoomForUnread() {
+    return pool.unread.hasRoomFor(NOBODY);
   }
 
   /** Whether the tenant holds enough to be a cause of contention. */

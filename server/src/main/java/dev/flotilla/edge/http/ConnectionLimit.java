@@ -6,7 +6,11 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** The connections of all of an edge's servers, and how many there may be. Thread-safe. */
 public final class ConnectionLimit {
-  private static final int MAX_CONNECTIONS = 20_000;
+  public static final int MAX_CONNECTIONS = 20_000;
+
+  /** The most heap that a connection and its request keep, for which no pool is charged. */
+  public static final long CONNECTION_BYTES = 10 << 10;
+
   private static final int MAX_ENDLESS = 40_000;
 
   private final int capacity = Math.min(MAX_CONNECTIONS, Descriptors.percent(40));

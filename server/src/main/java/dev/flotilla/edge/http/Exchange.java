@@ -7,6 +7,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.edge.http.parse.BodyDecoder;
 import dev.flotilla.edge.http.parse.Head;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
@@ -32,6 +33,9 @@ final class Exchange {
 
   private static final byte[] CONTINUE = "HTTP/1.1 100 Continue\r\n\r\n".getBytes(US_ASCII);
   private static final int NO_CONTENT = 204;
+
+  /** A head that keeps less, with its token, is part of what its connection costs. */
+  private static final int FREE_HEAD_BYTES = 8 << 10;
 
   /** How much of a body a {@link Service.Refuser} sees. A refusal waits for that. */
   private static final int START_BYTES = 2 << 10;
@@ -78,6 +82,10 @@ final class Exchange {
     return writing;
   }
 
+  boolean isReceiving() {
+    return receiving;
+  }
+
   boolean awaitsAnswer() {
     return !receiving && !responding;
   }
@@ -90,6 +98,11 @@ final class Exchange {
     connection.patience().awaitBody();
     try {
       handler = accept();
+      if (handler.sink() instanceof WholeBody body) {
+        chargeHead(body.tenant(), body.tokenBytes());
+      } else {
+        chargeHead(Budget.NOBODY, 0);
+      }
       long length = head.contentLength();
       checkSize(handler, length);
       handler.sink().expect(length);
@@ -102,8 +115,28 @@ final class Exchange {
     }
   }
 
+  /** Throws {@code OVERLOADED} if a long head or a large token has no room. */
+  private void chargeHead(Tenant tenant, int tokenBytes) {
+    long bytes = request.leastHeapBytes() + tokenBytes;
+    if (bytes > FREE_HEAD_BYTES && connection.headCharge.bytes() == 0) {
+      server.service().budget().checkRoom(tenant, bytes, bytes);
+      connection.headCharge.moveTo(tenant);
+      connection.headCharge.set(bytes);
+    }
+  }
+
+  /** The head stays for as long as the body is being dropped, which its client decides. */
+  private boolean mayAwaitBody() {
+    try {
+      chargeHead(Budget.NOBODY, 0);
+      return !head.expectsContinue();
+    } catch (Failure noRoom) {
+      return false;
+    }
+  }
+
   void refuseHead(Failure reason) {
-    if (head.expectsContinue()) {
+    if (!mayAwaitBody()) {
       stopReading();
     }
     refuse(reason);
@@ -172,7 +205,9 @@ final class Exchange {
   }
 
   boolean holdsMemory() {
-    return (responding && !sent) || (keepsBody() && bodyBytes > 0);
+    return (responding && !sent)
+        || (keepsBody() && bodyBytes > 0)
+        || (receiving && connection.headCharge.bytes() > 0);
   }
 
   boolean keepsBody() {

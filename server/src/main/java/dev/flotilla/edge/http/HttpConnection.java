@@ -1,10 +1,12 @@
 package dev.flotilla.edge.http;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.flotilla.edge.http.parse.Head;
 import dev.flotilla.edge.http.parse.RefusedHead;
+import dev.flotilla.limits.Charge;
 import dev.flotilla.limits.guard.MemoryTab;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
@@ -37,7 +39,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One client's requests, taken strictly one after another. While one is being answered, later ones
- * wait and the socket is not read, so pipelined requests keep their order and cost no memory.
+ * wait and the socket is not read, so pipelined requests keep their order and cost one read of
+ * memory. If the edge has no room for that, the connection ends after the answer, and they never
+ * run.
  */
 final class HttpConnection extends ChannelInboundHandlerAdapter
     implements Occupant, DirectSocket.Receiver {
@@ -48,6 +52,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** The kernel dates what it receives no more finely than this. */
   private static final long KERNEL_TICK_MILLIS = 10;
+
+  /** Less than this is part of what a connection costs. */
+  private static final int BLOCK_BYTES = 2 << 10;
 
   private enum State {
     /** It has no request, or only a part of a head. */
@@ -81,6 +88,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** For the current request, once its tenant is known. */
   final MemoryTab tab;
 
+  /** For the head of the current request, if that is long. */
+  final Charge headCharge;
+
+  private final Charge unreadCharge;
   private final HttpServer server;
   private final Channel channel;
   private final @Nullable DirectSocket plain;
@@ -108,6 +119,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private @Nullable Arrival arrival;
   private boolean resetOnClose;
   private boolean endless;
+  private boolean hasDroppedInput;
   private Occupant occupant = this;
 
   HttpConnection(HttpServer server, Channel channel, boolean admitted, Patience patience) {
@@ -117,6 +129,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     this.plain = DirectSocket.of(channel);
     this.admitted = admitted;
     this.patience = patience;
+    Budget budget = server.service().budget();
+    this.headCharge = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdRequest);
+    this.unreadCharge = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdUnread);
     this.shortExchange = new ShortExchange(server, this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
     if (plain != null) {
@@ -153,7 +168,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     tab.clear();
-    unread = null;
+    dropUnread();
+    headCharge.set(0);
     if (current != null) {
       current.abort();
     }
@@ -216,6 +232,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   /** The current request has been read and answered in full. */
   void onFinished() {
     tab.clear();
+    headCharge.set(0);
+    if (hasDroppedInput) {
+      close();
+      return;
+    }
     boolean wasShortcut = state == State.SHORTCUT;
     state = State.IDLE;
     current = null;
@@ -280,7 +301,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Whether anything has been read after the current request, if only the end of input. */
   boolean hasMoreInput() {
-    return inputEnded || unread != null;
+    return inputEnded || unread != null || hasDroppedInput;
   }
 
   /** The request that has just been read had not reached this machine whole before this time. */
@@ -349,6 +370,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
    */
   void beginEndless(Runnable onClosed) {
     endless = true;
+    headCharge.set(0); // Its listener has paid for the head.
     server.connectionLimit().addEndless(1);
     channel
         .closeFuture()
@@ -364,7 +386,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     tab.clear();
     state = State.IDLE;
     current = null;
-    unread = null;
+    dropUnread();
+    headCharge.set(0);
     patience.awaitService();
     if (inputEnded) {
       close();
@@ -487,7 +510,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     boolean wantsBytes = current == null ? state != State.SHORTCUT : current.wantsContent();
     boolean hasNext = wantsBytes && at > from && at < input.size();
     keep(input, at, /* isPart= */ wantsBytes && !hasNext);
-    pauseReading(unread != null && (hasNext || !wantsBytes));
+    if (!wantsBytes) {
+      dropLaterRequestsIfShortOfRoom();
+    }
+    pauseReading(hasDroppedInput || (unread != null && (hasNext || !wantsBytes)));
     if (hasNext) {
       consumeLater();
     } else if (inputEnded) {
@@ -553,14 +579,31 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
 
   /** Keeps the input from {@code at} on. A part of a request moves to the front, to be added to. */
   private void keep(Buffer input, int at, boolean isPart) {
-    if (at == input.size()) {
-      unread = null;
-      position = 0;
-    } else if (input != unread || (isPart && at > 0)) {
+    if (at == input.size() || !channel.isOpen()) {
+      dropUnread();
+      return;
+    }
+    if (input != unread || (isPart && at > 0)) {
       unread = new Buffer().put(input.array(), at, input.size());
       position = 0;
     } else {
       position = at;
+    }
+    unreadCharge.set(requireNonNull(unread).array().length);
+  }
+
+  private void dropUnread() {
+    unread = null;
+    position = 0;
+    unreadCharge.set(0);
+  }
+
+  private void dropLaterRequestsIfShortOfRoom() {
+    if (unreadCharge.bytes() >= BLOCK_BYTES
+        && (current == null || !current.isReceiving())
+        && !server.service().budget().hasRoomForUnread()) {
+      hasDroppedInput = true;
+      dropUnread();
     }
   }
 

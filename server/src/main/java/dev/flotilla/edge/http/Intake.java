@@ -15,9 +15,16 @@ public final class Intake {
 
   private final LargeMessageLimiter limiter;
   private final Tenant tenant;
+  final int tokenBytes;
   private long chargedBytes;
 
   public Intake(LargeMessageLimiter limiter, Tenant tenant) {
+    this(limiter, tenant, 0);
+  }
+
+  /** For a request whose token keeps {@code tokenBytes} of the heap. */
+  public Intake(LargeMessageLimiter limiter, Tenant tenant, int tokenBytes) {
+    this.tokenBytes = tokenBytes;
     this.limiter = limiter;
     this.tenant = tenant;
   }

@@ -204,6 +204,11 @@ public final class RequestHead implements Service.Client {
     return parameters().getOrDefault(name, List.of()).stream().findFirst();
   }
 
+  /** Like {@link #heapBytes}, but quick, and for a head whose parameters nobody has read. */
+  long leastHeapBytes() {
+    return 3L * head.sizeBytes() + (long) PART_BYTES * (headers.size() + path.size());
+  }
+
   /** Roughly what it keeps of the heap: its text as it came, as strings and decoded. */
   public long heapBytes() {
     long chars = head.target().length();

@@ -31,6 +31,9 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
       ResponseWriter.encodeLines(REFUSAL.head()).getBytes(US_ASCII);
   private static final Buffer REFUSAL_BODY = Buffer.wrap(REFUSAL.body());
 
+  /** Its connection keeps room for the longest, for which nobody is charged. */
+  private static final int MAX_HEAD_BYTES = 4 << 10;
+
   private final HttpServer server;
   private final HttpConnection connection;
 
@@ -53,6 +56,7 @@ final class ShortExchange implements Shortcut.Responder, ResponseOutbox.Recipien
   /** Null if the request is not one for a shortcut. */
   @Nullable Shortcut find(Head head) {
     if (head.isChunked()
+        || head.sizeBytes() > MAX_HEAD_BYTES
         || head.contentLength() > Budget.SMALL_BYTES
         || head.isHttp10()
         || !head.keepsAlive()

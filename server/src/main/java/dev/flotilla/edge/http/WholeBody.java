@@ -32,6 +32,14 @@ final class WholeBody implements Service.Sink {
     this.respond = respond;
   }
 
+  Tenant tenant() {
+    return tenant;
+  }
+
+  int tokenBytes() {
+    return intake == null ? 0 : intake.tokenBytes;
+  }
+
   @Override
   public void expect(long lengthBytes) {
     budget.checkRoom(tenant, lengthBytes, lengthBytes);

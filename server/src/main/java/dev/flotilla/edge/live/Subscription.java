@@ -55,7 +55,7 @@ final class Subscription {
     this.leader = leader;
     this.onEnded = onEnded;
     this.database = first.getDatabase();
-    this.log = new NoticeLog(first.getAfter());
+    this.log = new NoticeLog(context.heap(), database, first.getAfter());
     append(first);
     context.loop().execute(() -> ask(OptionalLong.empty()));
   }
@@ -77,7 +77,7 @@ final class Subscription {
 
   private void ask(OptionalLong failingSinceNanos) {
     if (listeners.isEmpty()) {
-      onEnded.run();
+      end();
       return;
     }
     AwaitCommits.Builder request =
@@ -139,8 +139,13 @@ final class Subscription {
     if (mayPass && context.loop().nanoTime() - sinceNanos < PATIENCE.toNanos()) {
       context.loop().schedule(RETRY_PAUSE, () -> ask(OptionalLong.of(sinceNanos)));
     } else {
-      onEnded.run();
+      end();
       List.copyOf(listeners).forEach(listener -> listener.fail(failure));
     }
+  }
+
+  private void end() {
+    onEnded.run();
+    log.clear();
   }
 }

@@ -22,6 +22,9 @@ import java.util.function.Function;
 public final class Locator {
   private static final int CACHED_ROUTES = 200_000;
 
+  /** With the longest names. */
+  public static final long MAX_CACHED_BYTES = CACHED_ROUTES * 320L;
+
   /** Only routes whose create is known to be committed. */
   private final Cache<DatabaseName, Route> routes = Caches.bounded(CACHED_ROUTES).build();
 

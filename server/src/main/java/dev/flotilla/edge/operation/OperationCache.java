@@ -17,6 +17,8 @@ public final class OperationCache {
   private static final int CALLEES = 1 << 13;
   private static final int CALLEE_BYTES = 2 << 10;
 
+  public static final long MAX_BYTES = BYTES + (long) CALLEES * CALLEE_BYTES;
+
   /** By the URL and the token that have been checked for them. */
   public final BytesCache<Callee> callees =
       new BytesCache<>(CALLEES, CALLEE_BYTES, it -> it.access().heapBytes());

@@ -296,7 +296,7 @@ public final class OperationCall {
         .budget()
         .holding(
             access.tenant(),
-            bytes,
+            (long) bytes + access.heapBytes(),
             () ->
                 bytes <= QueryScheduler.LIGHT_BYTES
                     ? run(sender, requests.get())

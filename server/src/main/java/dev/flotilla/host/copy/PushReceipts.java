@@ -40,10 +40,11 @@ public final class PushReceipts {
   private final RemoteFile content;
   private final ScratchBounds bounds;
 
-  public PushReceipts(Sqlite library, RemoteFile content, BooleanSupplier isOverdue) {
+  public PushReceipts(
+      Sqlite library, RemoteFile content, BooleanSupplier isOverdue, ScratchMemory memory) {
     this.library = library;
     this.content = content;
-    this.bounds = new ScratchBounds("the schema or the table " + Push.RECEIPTS, isOverdue);
+    this.bounds = new ScratchBounds("the schema or the table " + Push.RECEIPTS, isOverdue, memory);
   }
 
   /** A quick look at the schema, for any thread. */

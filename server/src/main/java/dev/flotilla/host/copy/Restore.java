@@ -247,7 +247,8 @@ final class Restore {
                 ? completedFuture(null)
                 : sql.run(
                         tenantOf(checkedRecord()),
-                        library -> new PushReceipts(library, content, isOverdue).takeOver(current))
+                        (library, memory) ->
+                            new PushReceipts(library, content, isOverdue, memory).takeOver(current))
                     .thenAccept(patch -> patch.ifPresent(this::apply)));
   }
 

@@ -52,8 +52,9 @@ final class SchemaCopy {
   }
 
   /** Gives the new file's pages, end to end. The source has at least one. */
-  static ByteString of(Sqlite library, RemoteFile source, BooleanSupplier isOverdue) {
-    ScratchBounds bounds = new ScratchBounds("the schema", isOverdue);
+  static ByteString of(
+      Sqlite library, RemoteFile source, BooleanSupplier isOverdue, ScratchMemory memory) {
+    ScratchBounds bounds = new ScratchBounds("the schema", isOverdue, memory);
     RemoteFile file = new RemoteFile(0, (_, _) -> new byte[0]);
     try (Connection from = library.open(bounds.of(source));
         Connection to = library.open(bounds.of(file))) {

@@ -22,10 +22,13 @@ final class ScratchBounds {
 
   private final String subject;
   private final BooleanSupplier isOverdue;
+  private final ScratchMemory memory;
   private long allocatedBytes;
+  private long writtenBytes;
 
   /** {@code subject} is what a refusal calls too large. */
-  ScratchBounds(String subject, BooleanSupplier isOverdue) {
+  ScratchBounds(String subject, BooleanSupplier isOverdue, ScratchMemory memory) {
+    this.memory = memory;
     this.subject = subject;
     this.isOverdue = isOverdue;
   }
@@ -55,16 +58,15 @@ final class ScratchBounds {
 
       @Override
       public void checkProgress() {
-        if (isOverdue.getAsBoolean() || (long) file.written().size() * Page.BYTES > MAX_BYTES) {
+        if (isOverdue.getAsBoolean()) {
           throw tooLarge();
         }
+        checkSize(file, 0);
       }
 
       @Override
       public void checkAllocation(long bytes) {
-        if (allocatedBytes + bytes > MAX_BYTES) {
-          throw tooLarge();
-        }
+        checkSize(file, bytes);
       }
 
       @Override
@@ -72,6 +74,15 @@ final class ScratchBounds {
         allocatedBytes += bytes;
       }
     };
+  }
+
+  /** What is written is on the heap as rows, as pages, and in the end as a file. */
+  private void checkSize(RemoteFile file, long moreBytes) {
+    writtenBytes = Math.max(writtenBytes, (long) file.written().size() * Page.BYTES);
+    if (allocatedBytes + moreBytes > MAX_BYTES || writtenBytes > MAX_BYTES) {
+      throw tooLarge();
+    }
+    memory.require(allocatedBytes + moreBytes + 3 * writtenBytes);
   }
 
   private Failure tooLarge() {

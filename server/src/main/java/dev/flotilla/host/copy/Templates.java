@@ -128,8 +128,10 @@ public final class Templates implements LeaderFeature {
                 DataCommand.newBuilder().setAddTemplate(layer).addAllJobs(snapshot.getJobsList()))
             .thenCompose(_ ->
                 snapshot.getSchemaOnly()
-                    ? sql.run(Tenant.of(source.account()), library -> schemaOf(snapshot, library))
-                        .thenCompose(file -> fill(layer, file))
+                    ? sql.run(
+                        Tenant.of(source.account()),
+                        (library, memory) -> schemaOf(snapshot, library, memory),
+                        file -> fill(layer, file))
                     : fill(
                         layer,
                         snapshot.getRevision().getPageCount(),
@@ -163,7 +165,7 @@ public final class Templates implements LeaderFeature {
   }
 
   /** For a worker, which it blocks. */
-  private ByteString schemaOf(Snapshot snapshot, Sqlite library) {
+  private ByteString schemaOf(Snapshot snapshot, Sqlite library, ScratchMemory memory) {
     RemoteFile source =
         new RemoteFile(
             snapshot.getRevision().getPageCount(),
@@ -173,7 +175,7 @@ public final class Templates implements LeaderFeature {
                     .join()
                     .toByteArray());
     long endNanos = context.loop().nanoTime() + SCHEMA_TIME.toNanos();
-    return SchemaCopy.of(library, source, () -> context.loop().nanoTime() - endNanos > 0);
+    return SchemaCopy.of(library, source, () -> context.loop().nanoTime() - endNanos > 0, memory);
   }
 
   private CompletableFuture<Void> fill(long layer, ByteString file) {

@@ -20,10 +20,10 @@ final class CommitFeed {
   private final List<CompletableFuture<Void>> waiting = new ArrayList<>();
   private long askedNanos;
 
-  CommitFeed(Loop loop, Route route, ContentId start) {
+  CommitFeed(Loop loop, Route route, NoticeLog log) {
     this.loop = loop;
     this.route = route;
-    this.log = new NoticeLog(start);
+    this.log = log;
     this.askedNanos = loop.nanoTime();
   }
 
@@ -37,6 +37,11 @@ final class CommitFeed {
 
   void trim() {
     log.trim(loop.nanoTime());
+  }
+
+  void close() {
+    wake();
+    log.clear();
   }
 
   /** Completes at the next {@link #wake}, or after {@code patience}. */

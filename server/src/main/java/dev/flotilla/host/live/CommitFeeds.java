@@ -4,13 +4,16 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.flotilla.change.ContentIds;
+import dev.flotilla.change.NoticeLog;
 import dev.flotilla.change.TableChanges;
+import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.CommitObserver;
 import dev.flotilla.host.leader.Grants;
 import dev.flotilla.host.leader.LocalLeaders;
 import dev.flotilla.host.leader.ShardLeader;
 import dev.flotilla.host.state.ObjectRecords;
 import dev.flotilla.host.usage.Billing;
+import dev.flotilla.limits.HeapPool;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.protocol.ChangeCalls;
 import dev.flotilla.runtime.Failure;
@@ -23,6 +26,7 @@ import dev.flotilla.wire.change.AwaitCommits;
 import dev.flotilla.wire.change.NewCommits;
 import dev.flotilla.wire.host.ObjectRecord;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,14 +39,16 @@ import org.jspecify.annotations.Nullable;
 public final class CommitFeeds implements CommitObserver {
 
   private final Loop loop;
+  private final HeapPool heap;
   private final ShardLeader leader;
   private final Billing billing;
 
   /** By sequence number. Other threads only look for keys. */
   private final Map<Long, CommitFeed> feeds = new ConcurrentHashMap<>();
 
-  public CommitFeeds(Loop loop, ShardLeader leader, Billing billing) {
-    this.loop = loop;
+  public CommitFeeds(NodeContext context, ShardLeader leader, Billing billing) {
+    this.loop = context.loop();
+    this.heap = context.heap();
     this.leader = leader;
     this.billing = billing;
   }
@@ -122,14 +128,19 @@ public final class CommitFeeds implements CommitObserver {
 
   @Override
   public void tick() {
-    feeds.values().removeIf(CommitFeed::isAbandoned);
+    feeds.values().stream().filter(CommitFeed::isAbandoned).toList().forEach(this::drop);
     feeds.values().forEach(CommitFeed::trim);
   }
 
   /** The term has ended, so the calls that wait are sent on to the next leader. */
   @Override
   public void stop(Failure cause) {
-    feeds.values().forEach(CommitFeed::wake);
+    List.copyOf(feeds.values()).forEach(this::drop);
+  }
+
+  private void drop(CommitFeed feed) {
+    feed.close();
+    feeds.remove(feed.route.getSequence());
   }
 
   private CompletableFuture<NewCommits> answerOnNews(AwaitCommits request) {
@@ -158,8 +169,11 @@ public final class CommitFeeds implements CommitObserver {
             new CommitFeed(
                 loop,
                 route,
-                ContentIds.of(
-                    route, leader.replica().wholeSinceEra(), record.getVolume().getHead())));
+                new NoticeLog(
+                    heap,
+                    record.getDatabase(),
+                    ContentIds.of(
+                        route, leader.replica().wholeSinceEra(), record.getVolume().getHead()))));
   }
 
   private @Nullable CommitFeed find(long sequence) {

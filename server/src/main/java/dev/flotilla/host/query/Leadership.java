@@ -141,7 +141,7 @@ public final class Leadership {
     uploads = new Uploads(context, leader, awake.writerVersion);
     restores = new Restores(context, shards, leader, snapshots);
     var reclaimer = new Reclaimer(context, leader, snapshots, services.retention(), load::onSwept);
-    feeds = new CommitFeeds(loop, leader, billing);
+    feeds = new CommitFeeds(context, leader, billing);
     syncs = new SyncPlanner(context, leader, snapshots, billing, awake);
 
     var streams = new StreamSender(context.network(), leader.shard());

@@ -3,6 +3,8 @@ package dev.flotilla.host.read;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.HeapPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.sql.connection.SchemaMemo;
@@ -14,16 +16,26 @@ import org.jspecify.annotations.Nullable;
 /** Makes the updates for the copies of one database, on its leader. */
 public final class CopyUpdates {
   private final long lineage;
-  private final RecentCommits commits = new RecentCommits();
+  private final RecentCommits commits;
+  private boolean isClosed;
   private @Nullable SchemaMemo schema;
   private long schemaNumber;
 
-  public CopyUpdates(long lineage) {
+  public CopyUpdates(long lineage, HeapPool heap, Tenant tenant) {
+    this.commits = new RecentCommits(heap, tenant);
     this.lineage = lineage;
   }
 
   public void onCommit(CommitEntry commit) {
-    commits.add(commit);
+    if (!isClosed) {
+      commits.add(commit);
+    }
+  }
+
+  /** Gives its memory back. A copy that asks later starts over. */
+  public void close() {
+    isClosed = true;
+    commits.clear();
   }
 
   /** What has become of the database since the version of some earlier update. */

@@ -2,6 +2,8 @@ package dev.flotilla.host.read;
 
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.leader.ShardLeader;
+import dev.flotilla.limits.HeapPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Loop;
@@ -30,6 +32,7 @@ final class HotDatabase {
   final Planner planner;
 
   private final Loop loop;
+  private final HeapPool heap;
   private final ShardLeader leader;
   private final Runnable onCooled;
   private long windowStartNanos;
@@ -54,6 +57,7 @@ final class HotDatabase {
       Consumer<String> onChosen,
       Runnable onCooled) {
     this.loop = context.loop();
+    this.heap = context.heap();
     this.leader = leader;
     this.onCooled = onCooled;
     this.windowStartNanos = loop.nanoTime();
@@ -80,6 +84,7 @@ final class HotDatabase {
   /** The edges keep their plans when the term ends, so that the next leader is not flooded. */
   private void endWindow() {
     if (leader.hasEnded()) {
+      closeUpdates();
       return;
     }
     long now = loop.nanoTime();
@@ -90,14 +95,25 @@ final class HotDatabase {
     if (coolWindows < COOL_WINDOWS) {
       windowEnd = loop.schedule(Heat.WINDOW, this::endWindow);
     } else {
+      closeUpdates();
       onCooled.run();
+    }
+  }
+
+  private void closeUpdates() {
+    if (updates != null) {
+      updates.close();
     }
   }
 
   CopyUpdate newsFor(ReadIndexRequest request, DatabaseView view, long lineage) {
     coolWindows = 0;
     if (updates == null) {
-      updates = new CopyUpdates(lineage);
+      updates =
+          new CopyUpdates(
+              lineage,
+              heap,
+              new Tenant(view.record().getAccount(), view.record().getRoute().getId()));
     }
     return updates
         .since(request.getLineage(), request.getVersion(), view)

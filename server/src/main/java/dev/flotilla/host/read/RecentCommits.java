@@ -1,6 +1,10 @@
 package dev.flotilla.host.read;
 
 import com.google.protobuf.ByteString;
+import dev.flotilla.limits.Charge;
+import dev.flotilla.limits.FairPool;
+import dev.flotilla.limits.HeapPool;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.pages.CommitEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,11 +18,30 @@ final class RecentCommits {
   /** A copy that is further behind starts over. */
   private static final int MAX_BYTES = 2 << 20;
 
+  /** Less than this is part of what a hot database costs, and is kept even if room is short. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  private static final int COMMIT_BYTES = 64;
+
+  private final Tenant tenant;
+  private final FairPool pool;
+  private final Charge charge;
+
   /** The commits' versions have no gap, and end with {@link #lastVersion}. */
   private final Deque<ByteString> commits = new ArrayDeque<>();
 
   private long lastVersion;
-  private long bytes;
+
+  RecentCommits(HeapPool heap, Tenant tenant) {
+    this.tenant = tenant;
+    this.pool = heap.childFor(HeapPool.Use.RECENT_COMMITS);
+    this.charge = new Charge(tenant, BLOCK_BYTES, pool::overdraw);
+  }
+
+  void clear() {
+    commits.clear();
+    charge.set(0);
+  }
 
   /** A commit in several parts is left out, so the copies start over after it. */
   void add(CommitEntry commit) {
@@ -26,17 +49,17 @@ final class RecentCommits {
       return;
     }
     if (commit.part() > 0 || commit.version() != lastVersion + 1) {
-      commits.clear();
-      bytes = 0;
+      clear();
     }
     lastVersion = commit.version();
     if (commit.part() == 0) {
       // The entry may be a view of a much larger buffer.
       commits.addLast(ByteString.copyFrom(commit.command().asReadOnlyByteBuffer(), commit.size()));
-      bytes += commit.size();
+      charge.add(COMMIT_BYTES + commit.size());
     }
-    while (bytes > MAX_BYTES) {
-      bytes -= commits.removeFirst().size();
+    while (charge.bytes() > MAX_BYTES
+        || (charge.bytes() >= BLOCK_BYTES && !pool.hasRoomFor(tenant))) {
+      charge.add(-(COMMIT_BYTES + commits.removeFirst().size()));
     }
   }
 

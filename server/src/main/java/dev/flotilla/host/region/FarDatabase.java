@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.host.read.CopyUpdates;
 import dev.flotilla.host.state.ObjectRecords;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.object.port.DatabaseView;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.runtime.Failure;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One database that has outposts, or may soon. */
 final class FarDatabase implements Outpost.Listener {
@@ -39,8 +41,13 @@ final class FarDatabase implements Outpost.Listener {
   private final RegionTerm term;
   private final NodeContext context;
   private final Route route;
-  private final CopyUpdates updates;
+  private final long lineage;
+
   private final OutpostHosts hosts;
+
+  /** Null until an outpost is first told of the database. */
+  private @Nullable CopyUpdates updates;
+
   private final Announcements announcements = new Announcements();
 
   /** By region. */
@@ -59,7 +66,7 @@ final class FarDatabase implements Outpost.Listener {
     this.context = term.context();
     this.route = route;
     this.demand = new RegionDemand(context.loop());
-    this.updates = new CopyUpdates(term.lineage().getAsLong());
+    this.lineage = term.lineage().getAsLong();
     this.hosts = new OutpostHosts(route.getId());
     this.restsUntilNanos = context.loop().nanoTime();
     this.notifiedNanos = restsUntilNanos;
@@ -103,7 +110,9 @@ final class FarDatabase implements Outpost.Listener {
 
   void onCommit(CommitEntry commit) {
     if (!outposts.isEmpty()) {
-      updates.onCommit(commit);
+      if (updates != null) {
+        updates.onCommit(commit);
+      }
       onNoticeDue();
     }
   }
@@ -128,6 +137,14 @@ final class FarDatabase implements Outpost.Listener {
   void stop(Failure cause) {
     announcements.release(_ -> true);
     withdrawal.completeExceptionally(cause);
+    closeUpdates();
+  }
+
+  private void closeUpdates() {
+    if (updates != null) {
+      updates.close();
+      updates = null;
+    }
   }
 
   /** False once there is nothing to remember. */
@@ -148,7 +165,11 @@ final class FarDatabase implements Outpost.Listener {
       }
     }
     wanted.stream().filter(this::mayOpen).forEach(this::open);
-    return !outposts.isEmpty() || !demand.isEmpty();
+    boolean isNeeded = !outposts.isEmpty() || !demand.isEmpty();
+    if (!isNeeded) {
+      closeUpdates();
+    }
+    return isNeeded;
   }
 
   @Override
@@ -190,6 +211,11 @@ final class FarDatabase implements Outpost.Listener {
       // It is being restored, say, or is in quarantine. Its reads must meet the leader's gates.
       closeAll();
       return;
+    }
+    if (updates == null) {
+      updates =
+          new CopyUpdates(
+              lineage, context.heap(), new Tenant(view.record().getAccount(), route.getId()));
     }
     Notice.Builder notice =
         Notice.newBuilder()

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import com.google.protobuf.ByteString;
 import dev.flotilla.host.copy.PushReceipts;
 import dev.flotilla.host.copy.RestoreSql;
+import dev.flotilla.host.copy.ScratchMemory;
 import dev.flotilla.host.sync.PageDiffer.Difference;
 import dev.flotilla.sql.schema.ReplicaSchema;
 import dev.flotilla.sqlite.Sqlite;
@@ -42,7 +43,8 @@ final class PullPlanner {
         .thenCompose(difference -> {
           SyncPlan.Builder plan = source.plan(withLastPatchUndone(difference));
           return request.hasPuller()
-              ? sql.run(source.tenant, library -> patch(plan, difference, library))
+              ? sql.run(
+                  source.tenant, (library, memory) -> patch(plan, difference, library, memory))
               : completedFuture(plan);
         });
   }
@@ -60,14 +62,15 @@ final class PullPlanner {
             .toList());
   }
 
-  private SyncPlan.Builder patch(SyncPlan.Builder plan, Difference difference, Sqlite library) {
+  private SyncPlan.Builder patch(
+      SyncPlan.Builder plan, Difference difference, Sqlite library, ScratchMemory memory) {
     boolean mayHoldNotes = request.getPuller().getPatchChecksCount() > 0;
     Puller.Builder puller = Puller.newBuilder();
     if (mayHoldNotes) {
       // An edge of release 0.5.0 would drop a new field from the revision.
       puller.addPatchChecks(0);
     }
-    new PushReceipts(library, source.fileOf(difference), () -> false)
+    new PushReceipts(library, source.fileOf(difference), () -> false, memory)
         .addTable(content -> ReplicaSchema.applyTo(content, mayHoldNotes))
         .map(patch -> new TreeMap<>(patch.pages()))
         .ifPresent(pages -> {

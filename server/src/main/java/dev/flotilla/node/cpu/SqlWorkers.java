@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Only the loop gives it tasks. The host bounds the queue, by bounding the requests it admits.
  */
 public final class SqlWorkers implements TurnRunners {
+  /** A node with many cores has more. */
+  public static final int LEAST_THREADS = 96;
+
   /** When no worker has come for a task in this long, those at work have heavy ones. */
   private static final long STALL_NANOS = 500_000;
 

@@ -1,5 +1,7 @@
 package dev.flotilla.object.port;
 
+import dev.flotilla.limits.MemoryBudget;
+
 /** The parts of a host's memory for its databases, in twelfths. */
 public enum ObjectMemory {
   PAGES(5),
@@ -14,6 +16,11 @@ public enum ObjectMemory {
 
   ObjectMemory(int shares) {
     this.shares = shares;
+  }
+
+  /** All parts together, unless an operator has set that. */
+  public static long defaultBytes() {
+    return MemoryBudget.CONNECTIONS.bytes() / 5 * SHARES;
   }
 
   public long of(long totalBytes) {

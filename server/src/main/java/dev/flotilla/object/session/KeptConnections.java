@@ -7,10 +7,10 @@ import dev.flotilla.limits.Tenant;
 
 /**
  * The SQLite connections that outlast a turn, and are not those of idle streams: their requests
- * wait for a lock, a worker or a quorum. A running statement has its first megabytes free, since
- * threads are few. These are many, so they take that memory from the statements' pool too. They
- * have shares of their own in it, so that a tenant's large statement keeps none of its transactions
- * from beginning. Thread-safe.
+ * wait for a lock, a worker or a quorum, or have run for long. A brief turn has its first megabytes
+ * free, since cores are few. These are many, so they take that memory from the statements' pool
+ * too. They have shares of their own in it, so that a tenant's large statement keeps none of its
+ * transactions from beginning. Thread-safe.
  */
 final class KeptConnections {
   private static final Tenant ALL = Tenant.of(0);

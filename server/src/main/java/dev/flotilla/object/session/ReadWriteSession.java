@@ -77,6 +77,8 @@ public final class ReadWriteSession implements Backing {
   /** What {@link #kept} has been told of its SQLite connection. */
   private long keptBytes;
 
+  private long keptBeforeTurn;
+
   /** What the node's backlog has been told of the turn's commits. */
   private long unpublishedBytes;
 
@@ -156,6 +158,7 @@ public final class ReadWriteSession implements Backing {
 
   public void beginTurn(Version version, boolean mayWrite) {
     this.mayWrite = mayWrite;
+    keptBeforeTurn = keptBytes;
     isDraft = false;
     ending = null;
     hasWritten = writing;
@@ -231,8 +234,8 @@ public final class ReadWriteSession implements Backing {
    * would take the tenant past its share.
    */
   public boolean tryKeep(FairShare share) {
-    long moreBytes = session.undrawnBytes() - keptBytes;
-    boolean fits = moreBytes <= 0 || kept.hasRoom(tenant(), moreBytes, share);
+    long bytes = session.undrawnBytes();
+    boolean fits = bytes <= keptBeforeTurn || kept.hasRoom(tenant(), bytes - keptBytes, share);
     if (!fits) {
       session.reset();
     }

@@ -22,7 +22,7 @@ public final class WriteLock {
   /** A backlog of less than this is part of what its request costs. */
   private static final int BLOCK_BYTES = 32 << 10;
 
-  /** A commit's size is not known as its transaction begins. Up to this, it asks no other pool. */
+  /** A commit's size is not known as its transaction begins, so it asks for this much room. */
   private static final long EXPECTED_BYTES = 2 << 20;
 
   private final WorkingCopy pages;

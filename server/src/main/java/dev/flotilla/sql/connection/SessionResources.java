@@ -1,6 +1,7 @@
 package dev.flotilla.sql.connection;
 
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.limits.Holdings;
 import dev.flotilla.sql.resource.Allowance;
 import dev.flotilla.sql.resource.Scratch;
 import dev.flotilla.sqlite.Edition;
@@ -22,6 +23,7 @@ public record SessionResources(
     Allowance.Pool stagedPages,
     Allowance.Pool temporaryFiles,
     Allowance.Pool answers,
+    Holdings textWork,
     ConnectionPool connections) {
   public Sqlite library() {
     return sqlite.get();

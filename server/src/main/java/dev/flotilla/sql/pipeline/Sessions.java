@@ -8,6 +8,7 @@ import dev.flotilla.fleet.Limits;
 import dev.flotilla.limits.FairPool;
 import dev.flotilla.limits.FairShare;
 import dev.flotilla.limits.HeapPool;
+import dev.flotilla.limits.Holdings;
 import dev.flotilla.limits.Loan;
 import dev.flotilla.sql.connection.Backing;
 import dev.flotilla.sql.connection.ConnectionPool;
@@ -34,6 +35,9 @@ public final class Sessions implements Session.Factory {
 
   /** All transactions' changed pages on the heap. One that finds no room there spills. */
   private static final long STAGED_BYTES = 256 * MIB;
+
+  /** A transaction's first changed pages draw on no pool, and so never spill. */
+  public static final long FREE_STAGED_BYTES = 256 << 10;
 
   private final SessionResources shared;
   private final FairPool sqlMemory;
@@ -79,6 +83,8 @@ public final class Sessions implements Session.Factory {
       FairPool sqlMemory,
       HeapPool heap) {
     this.sqlMemory = sqlMemory;
+    Holdings textWork = new Holdings();
+    heap.adopt(textWork);
     long memoryBytes = limits.queryMemoryBytes();
     long temporaryBytes = 2 * memoryBytes;
     shared =
@@ -93,7 +99,7 @@ public final class Sessions implements Session.Factory {
             new Allowance.Pool(
                 "changed pages in memory",
                 SQLITE_FULL,
-                MIB,
+                FREE_STAGED_BYTES,
                 scratch.memoryShareBytes(),
                 heap.newChild(STAGED_BYTES, FairShare.TWO_THIRDS)),
             new Allowance.Pool(
@@ -108,6 +114,7 @@ public final class Sessions implements Session.Factory {
                 32 << 10,
                 limits.answerBytes(),
                 heap.newChild(5L * limits.answerBytes(), FairShare.TWO_THIRDS)),
+            textWork,
             new ConnectionPool(idleBytes));
   }
 

@@ -62,7 +62,8 @@ final class SqlSession implements Session {
     this.storedSql = new StoredSql(shared.limits().requestBytes());
     this.terms = new PipelineTerms(shared, backing);
     this.pipeline = new Pipeline(this, storedSql, terms);
-    this.bounds = new TurnBounds(terms, new Allowance(shared.memory(), backing::tenant));
+    this.bounds =
+        new TurnBounds(terms, new Allowance(shared.memory(), backing::tenant), shared.textWork());
     this.maySetAutoVacuum = () -> pipeline.streamMayMention("auto_vacuum");
   }
 
@@ -93,7 +94,7 @@ final class SqlSession implements Session {
       return Progress.NEEDS_WORKER;
     } finally {
       var _ = work.keepTo(outer);
-      bounds.memory().trim();
+      bounds.endTurn();
     }
     if (connection != null && !pipeline.closedStream()) {
       connection.rest(finished);
@@ -182,7 +183,7 @@ final class SqlSession implements Session {
   @Override
   public long memoryBytes() {
     return OWN_HEAP_BYTES
-        + storedSql.bytes()
+        + storedSql.heapBytes()
         + WRITE_KEY_BYTES * writeKeys().size()
         + (connection == null ? 0 : connection.memoryBytes());
   }
@@ -196,7 +197,7 @@ final class SqlSession implements Session {
 
   @Override
   public long storedSqlBytes() {
-    return storedSql.bytes();
+    return storedSql.heapBytes();
   }
 
   @Override

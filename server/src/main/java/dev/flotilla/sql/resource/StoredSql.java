@@ -18,6 +18,9 @@ import java.util.Map;
 public final class StoredSql {
   private static final int MAX_TEXTS = 1000;
 
+  /** What a text takes of the heap beside its letters, however few those are. */
+  public static final int TEXT_BYTES = 96;
+
   private final long limitBytes;
   private final Map<Integer, String> texts = new HashMap<>();
   private long bytes;
@@ -73,6 +76,10 @@ public final class StoredSql {
 
   public long bytes() {
     return bytes;
+  }
+
+  public long heapBytes() {
+    return bytes + (long) TEXT_BYTES * texts.size();
   }
 
   public void clear() {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  */
 public abstract class LoggedStore implements Store, EntryLog {
   private static final Logger LOG = LoggerFactory.getLogger(LoggedStore.class);
-  private static final int MAX_UNSYNCED_BYTES = 24 << 20;
+  public static final int MAX_UNSYNCED_BYTES = 24 << 20;
 
   /** What a store runs on. Each executor runs its tasks one at a time, in order. */
   public record Parts(

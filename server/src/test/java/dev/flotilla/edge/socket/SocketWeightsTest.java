@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
+import dev.flotilla.edge.FakePeers;
 import dev.flotilla.edge.Wire;
 import dev.flotilla.hrana.SocketOperation;
+import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Heap;
 import dev.flotilla.wire.catalog.Database;
@@ -147,6 +149,17 @@ class SocketWeightsTest {
     assertThat(sockets).hasSizeBetween(100, 150);
     sibling.send(frame(request(RUN_ON_FIRST)));
     assertThat(sibling.takeThrough("\"execute\"")).contains("response_ok");
+  }
+
+  @Test
+  void storedSqlThatRequestsNameCountsAsLargeRequests() {
+    Wire socket = open();
+    send(socket, 1, List.of(STORE.replace("''", "'" + "x".repeat(300_000) + "'")));
+    rig.runUpDebt(new Tenant(FakePeers.ACCOUNT, "app"));
+
+    socket.send(frame(request("{'type':'execute','stream_id':0,'stmt':{'sql_id':1}}")));
+
+    assertThat(socket.takeThrough("OVERLOADED")).contains("large requests waiting");
   }
 
   private long claimedBytes() {

@@ -186,7 +186,7 @@ public final class HranaEndpoints {
     return Service.Handler.decoded(
         clientLoop.budget(),
         maxBodyBytes,
-        clientLoop.intake(endpoint.tenant()),
+        clientLoop.intake(access),
         (body, release) -> bodies.run(endpoint, caller, libsql, body, release));
   }
 }

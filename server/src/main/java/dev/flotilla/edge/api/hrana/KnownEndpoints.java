@@ -12,6 +12,8 @@ public final class KnownEndpoints {
   /** What an entry with a usual token is weighed as. It takes about 800 bytes. */
   private static final int ENTRY_BYTES = 1 << 10;
 
+  public static final long MAX_BYTES = (long) CAPACITY * ENTRY_BYTES;
+
   private final BytesCache<QueryEndpoint> cache =
       new BytesCache<>(CAPACITY, ENTRY_BYTES, it -> it.access().heapBytes());
 

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves one client loop's small queries from objects and buffers that it uses again. */
 final class QueryShortcut implements Shortcut {
-  /** A smaller request is part of what its connection costs, and so not charged to the budget. */
+  /**
+   * A smaller request or token is part of what its connection costs, and so not charged to the
+   * budget.
+   */
   private static final int FREE_BYTES = 2 << 10;
 
   private final ClientLoop clientLoop;
@@ -80,7 +83,8 @@ final class QueryShortcut implements Shortcut {
 
     void start(QueryEndpoint to, Head head, Buffer body, Responder from) {
       String baton = to.format().read(body, requests.clear());
-      heldBytes = requests.size() > FREE_BYTES ? requests.size() : 0;
+      int bytes = Math.max(requests.size(), to.access().heapBytes());
+      heldBytes = bytes > FREE_BYTES ? requests.size() + to.access().heapBytes() : 0;
       if (heldBytes > 0) {
         clientLoop.budget().checkRoom(to.tenant(), body.size(), heldBytes);
         clientLoop.budget().holdRequest(to.tenant(), heldBytes);

@@ -83,7 +83,7 @@ record OperationApi(ClientLoop clientLoop, OperationCache operations, SignIns si
     return Handler.whole(
         budget,
         clientLoop.context().limits().requestBytes(),
-        clientLoop.intake(access.tenant()),
+        clientLoop.intake(access),
         body ->
             budget
                 .decode(

@@ -85,6 +85,10 @@ public final class Head {
     return out.put(bytes, start, end);
   }
 
+  public int sizeBytes() {
+    return end - start;
+  }
+
   /** Where the body starts. */
   public int end() {
     return end;
