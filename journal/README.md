@@ -117,6 +117,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Clock doubts in the shard's log](clock-doubts.md)
 - [An overlay without objects, and the collector's settings](flat-overlay.md)
 - [Caches that borrow the statements' memory](borrowed-memory.md)
+- [One pool of heap](one-heap-pool.md)
 - [A region's backup, usage and restore](regional-backups.md)
 
 ### The catalog and the fleet

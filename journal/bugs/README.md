@@ -13,6 +13,14 @@ Some of the files share a cause.
 | Bug | Promise | State | Test | Cost |
 |---|---|---|---|---|
 | [A refused COMMIT waited for a ROLLBACK that Knex never sends, and wrecked a replica's migration](refused-commit-waits-for-rollback.md) | Reads are never refused for storage, and foreign keys are off only while `migrate()` runs | fixed | `FailedCommitTest`, and `e2e/src/api/failed-commits.ts` | One more field in a baton, which a host of level 6 ignores. |
+| [Writes of under 1 MiB to many databases at once ended the hosts](many-commits-kill-hosts.md) | A node stays within its memory | fixed | `HeldMemoryTest.commitsToManyDatabasesWaitForRoomAndLetOthersPass` and `aCommitIsChargedBeforeTheLoopHearsOfIt` | An account's writes wait while it has about 170 MiB of commits on a host |
+| [Large answers that waited for links ended the host](answers-on-links-kill-host.md) | A node stays within its memory | fixed | `WaitingAnswersTest.allOfANodesConnectionsShareOneBound` | A database whose answers are stuck on one link has less room on the others |
+| [A full link gave 504 to a tenant that had nothing waiting on it](full-link-fails-others.md) | Only the accounts that have most waiting are turned away | fixed | `WaitingAnswersTest.largeMessagesOfManyAccountsLeaveTheRoomThatIsKeptForSmallOnes` | A message of over 1 MiB has only half of the room past a full link |
+| [Transactions that waited for the write lock had no bound on their memory](waiting-transactions-outgrow-memory.md) | A node stays within its memory | fixed | `HeldMemoryTest.transactionsThatWaitPastTheirShareAreRefusedAndNoOtherIs` | Each request of an open transaction takes two more locks, twice |
+| [Idle streams and cursors of WebSockets ended the edge](socket-streams-kill-node.md) | It is the database that took it that goes without | fixed | `SocketWeightsTest` | One database can keep about 120,000 streams open on an edge |
+| [User tokens with lists in their claims ended the edge](user-tokens-kill-node.md) | An idle listener takes under 6 KB | fixed | `TokenWeightsTest`, `ConnectionWeightsTest` | The cache has room for about 50,000 usual tokens, and had 100,000. It now grows with the budget. |
+| [Awake databases kept their last commit's table names](awake-databases-keep-names.md) | A node stays within its memory | fixed | `HeldMemoryTest.anAwakeDatabaseKeepsNoNameOfItsLastCommit` | none |
+| [Calls of one stored operation stalled the whole edge](operation-calls-stall-edge.md) | Accounts take equal turns | fixed | `WorkBeforeAdmissionTest`, `SocketWeightsTest.storedSqlThatRequestsNameCountsAsLargeRequests` | A batch or a management body of over 8 KiB takes two more tasks of its loop |
 | [Four clients lose a transaction or an argument's name](clients-lose-transactions.md) | Acknowledged writes survive, and a transaction commits whole or not at all | open, in the clients | Four scripts in `e2e/known`, expected to fail | none |
 | [A rate limit refused the sync after a replica's BEGIN, and its later writes were lost](replica-begin-sync-refused.md) | LibSQL's own syncs pass whenever their statement did | fixed | `SyncsAfterStatementsTest` | While a database is awake, no limit refuses a known replica's first five calls for a version, or a poll that brings nothing. |
 | [nginx sent a DELETE twice, and the second deleted a newer database](nginx-repeats-delete.md) | A database is there until a delete is sent | fixed | "passes a change on only if no edge has got it" in `e2e/src/proxies.test.ts` | A `DELETE` or a `PUT` gets 502 if its edge fails under it. |
