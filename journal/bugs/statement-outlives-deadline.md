@@ -54,3 +54,10 @@ No margin would do, since a worker can be starved for any time. From level 6 bot
 
 **The tests were too loose,** as a reviewer found. The statements that `RunawayTest` gives 1 s are refused within 60 ms of processor time, so its limit is now that second, and not 3 s.
 `manySlowCallsWithNoLoopCanBeStopped` is back, by processor time, and `aShortLoopOfSlowCallsLooksAtTheClock` shows the loop with no timing at all. Both are expected to fail. The one fix for the loop is the check at each turn, which was the first of the two slips.
+
+**A short loop now looks at the clock sooner (0.7.0).** Once a statement has met a block of over 1 MB, SQLite checks every 10^9 / bytes instructions, which is 125 for the longest value. That is eight times as often, and not at each turn.
+`aShortLoopOfSlowCallsLooksAtTheClock` now passes. Twice that rate failed the test that guards against the first slip, with 27,434 readings of the clock where it allows 20,000.
+
+We set aside a plain `sqlite3_interrupt` from the watchdog, which SQLite heeds at every turn for nothing. It also fails nested statements and rollbacks, so the connection would have to be thrown away, as it is a second later anyway.
+
+**Still open.** SQLite takes up a new interval only at its next check, so a value that is met in the middle of a step has up to 1,000 instructions first. And a run with no loop still cannot be interrupted.

@@ -108,7 +108,6 @@ final class RunawayTest extends SessionFixture {
 
   /** By the manual's rates, a hundred such calls may take 3.2 s. */
   @Test
-  @ExpectedToFail("readings of the clock")
   void aShortLoopOfSlowCallsLooksAtTheClock() {
     Client client = connect();
     String query = "SELECT max(substr(?1, -value, 1)) FROM generate_series(1, ?2)";

@@ -139,6 +139,7 @@ public final class Connection implements AutoCloseable {
   private boolean brief;
   private int usualValueLimit;
   private @Nullable UncheckedRun run;
+  private int instructionsPerCheck = INSTRUCTIONS_PER_CHECK;
   private boolean usesFirstEdition;
   private boolean admitsDumps;
   private volatile boolean isAbandoned;
@@ -350,6 +351,16 @@ public final class Connection implements AutoCloseable {
     }
   }
 
+  /** Has SQLite report progress at least this often, from its next report or step on. */
+  void checkWithin(int instructions) {
+    int wanted =
+        Math.min(instructions, brief ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK);
+    if (wanted != instructionsPerCheck) {
+      instructionsPerCheck = wanted;
+      api.progressHandler.call(handle, wanted, Hooks.PROGRESS, NULL);
+    }
+  }
+
   void onLoop() {
     supervisor.beforeUncheckedWork(run == null ? 0 : run.nanos());
   }
@@ -361,8 +372,7 @@ public final class Connection implements AutoCloseable {
   public void setBrief(boolean wanted) {
     if (brief != wanted) {
       brief = wanted;
-      int instructions = wanted ? BRIEF_INSTRUCTIONS_PER_CHECK : INSTRUCTIONS_PER_CHECK;
-      api.progressHandler.call(handle, instructions, Hooks.PROGRESS, NULL);
+      checkWithin(Integer.MAX_VALUE);
       setLimit(Limit.PATTERN_BYTES, wanted ? 0 : MAX_PATTERN_BYTES);
     }
   }

@@ -92,6 +92,7 @@ public final class UncheckedRun {
 
   public void end() {
     connection.setRun(null);
+    connection.checkWithin(Integer.MAX_VALUE);
     if (valueLimit < usualValueLimit) {
       connection.replaceValueLimit(valueLimit, usualValueLimit);
     }
@@ -127,6 +128,8 @@ public final class UncheckedRun {
       return false;
     }
     longestBytes = bytes;
+    // A short loop has many turns between two checks, and each instruction may read this value.
+    connection.checkWithin(Math.clamp(GRACE_NANOS / bytes, 1, Integer.MAX_VALUE));
     nanos = weight.reads() * bytes;
     if (mayRecurse) {
       // SQLite checks on its way into a trigger, and not on its way back.

@@ -243,9 +243,12 @@ public final class PipelineTerms implements AnswerWriter.Terms {
     return deadlineNanos - checkedNanos;
   }
 
-  /** Refuses work that may take this long, and that nothing can stop, unless there is time. */
-  void checkTimeFor(long nanos) {
-    if (deadlineNanos - nowNanos() < nanos) {
+  /** Also refuses work that may take this long, and that nothing can stop, unless there is time. */
+  void checkProgressBefore(long nanos) {
+    backing.onProgress();
+    long nowNanos = nowNanos();
+    check(nowNanos);
+    if (deadlineNanos - nowNanos < nanos) {
       throw SQLITE_INTERRUPT.because(
           ("interrupted: too little time is left for this statement's work on long values; the"
                   + " limit on a request's running time is %s ms")

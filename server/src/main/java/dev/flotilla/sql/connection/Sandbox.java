@@ -258,10 +258,7 @@ final class Sandbox implements Supervisor, DatabaseFile.Gate {
   @Override
   public void beforeUncheckedWork(long nanos) {
     if (enforced) {
-      terms.checkProgress();
-      if (nanos > UncheckedRun.GRACE_NANOS) {
-        terms.checkTimeFor(nanos - UncheckedRun.GRACE_NANOS);
-      }
+      terms.checkProgressBefore(Math.max(0, nanos - UncheckedRun.GRACE_NANOS));
     }
   }
 
