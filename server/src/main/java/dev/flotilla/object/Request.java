@@ -292,8 +292,7 @@ final class Request {
       isBarred = tab.isBarred();
     }
     if (isBarred && !hasHandedOver) {
-      connection.endTurn();
-      connection.answer.clear();
+      connection.rewind();
       throw MemoryGuard.REFUSAL;
     }
   }

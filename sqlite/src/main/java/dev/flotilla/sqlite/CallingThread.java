@@ -8,6 +8,7 @@ import dev.flotilla.sqlite.ffi.NativeFunction;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
+import java.lang.ref.Cleaner;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +37,26 @@ public final class CallingThread {
 
   private static final LongAdder ALLOCATED_BY_ALL = new LongAdder();
 
-  /** A thread adds to that sum only once its count has moved by this much. */
-  private static final long REPORTED_STEP_BYTES = 64 << 10;
+  private static final Cleaner AFTER_THREADS = Cleaner.create();
+
+  /** What a thread has yet to add to that sum. Threads come and go, so none of it may be lost. */
+  private static final class Report {
+    private static final long STEP_BYTES = 64 << 10;
+
+    private long bytes;
+
+    void add(long more) {
+      bytes += more;
+      if (Math.abs(bytes) >= STEP_BYTES) {
+        flush();
+      }
+    }
+
+    void flush() {
+      ALLOCATED_BY_ALL.add(bytes);
+      bytes = 0;
+    }
+  }
 
   /** The connection that last called SQLite on this thread. */
   @Nullable Connection connection;
@@ -48,7 +67,7 @@ public final class CallingThread {
   private final long allocatedCounter = Jemalloc.counter("allocated");
   private final long freedCounter = Jemalloc.counter("deallocated");
   private long settledBytes;
-  private long reportedBytes;
+  private final Report report = new Report();
 
   private final long stackFloor;
   private long stackPosition;
@@ -64,6 +83,7 @@ public final class CallingThread {
     DESTROY.call(attributes);
     long stackBytes = Memory.getLong(size);
     stackFloor = Memory.getLong(lowest) + stackBytes - Math.min(stackBytes / 4, MAX_DEPTH_BYTES);
+    AFTER_THREADS.register(this, report::flush);
   }
 
   /** About all that SQLite holds in this process. This build of jemalloc keeps no such sum. */
@@ -90,11 +110,8 @@ public final class CallingThread {
     if (connection != null && bytes != settledBytes) {
       connection.supervisor().allocated(bytes - settledBytes);
     }
+    report.add(bytes - settledBytes);
     settledBytes = bytes;
-    if (Math.abs(bytes - reportedBytes) >= REPORTED_STEP_BYTES) {
-      ALLOCATED_BY_ALL.add(bytes - reportedBytes);
-      reportedBytes = bytes;
-    }
   }
 
   /**

@@ -19,6 +19,7 @@ import java.util.function.Supplier;
  */
 public final class MemoryGuard {
   /** For what has changed nothing. */
+  @SuppressWarnings("StaticAssignmentOfThrowable") // A failure has no stack trace.
   public static final Failure REFUSAL =
       Code.OVERLOADED.because(
           "this node is short of memory, and the database or its account has taken most of it");

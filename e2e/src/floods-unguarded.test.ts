@@ -1,0 +1,3 @@
+import { floodOneNode } from "./floods/one-node.js";
+
+await floodOneNode("watch");
