@@ -1,23 +1,18 @@
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
 import { rm } from "node:fs/promises";
-import { join } from "node:path";
 import { it } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
-import { promisify } from "node:util";
 import type { Database } from "./support/account.js";
 import { Cluster, flotilla } from "./support/cluster.js";
+import { plantCrashes } from "./support/crashes.js";
 import { assertError, call, ok } from "./support/http.js";
 import { runJob } from "./support/jobs.js";
 import type { Node } from "./support/node.js";
 import { eventually } from "./support/wait.js";
 
 const cluster = await Cluster.plan("crash");
-const library = join(import.meta.dirname, "crash.so");
-const source = join(import.meta.dirname, "../../testing/src/test/c/crash.c");
-await promisify(execFile)("gcc", ["-shared", "-fPIC", "-o", library, source]);
+await plantCrashes("crash");
 const waiting = `${cluster.dir}.waiting`;
-process.env.LD_PRELOAD = library;
 process.env.ASINH_WAITS = waiting;
 await cluster.up();
 await cluster.settled();
@@ -133,6 +128,22 @@ it("a crash on a worker is blamed too", async () => {
   await restartOnlyVictim(leader);
   await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
 });
+
+for (const [kind, sql] of [
+  ["an abort", "SELECT atanh(0.5)"],
+  ["a crash whose news takes seconds to leave", `SELECT cosh((${LONG}))`],
+] as const) {
+  it(`so is ${kind}`, async () => {
+    const database = await cluster.newDatabase(SCHEMA);
+    const leader = await cluster.leaderOf(database);
+    const edge = cluster.edgeAt(leader) + 1;
+
+    await database.probe(edge, sql);
+    await restartOnlyVictim(leader);
+    assertError(await database.probe(edge), 403, /in quarantine/);
+    await flotilla("release", (await cluster.locate(database)).id, "--dir", cluster.dir);
+  });
+}
 
 it("an import that crashes its edge kills no other", async () => {
   const database = await cluster.newDatabase();

@@ -122,7 +122,7 @@ Some of the files share a cause.
 | [A shard stayed stopped for a central outage that began during its healing](healing-waits-for-centre.md) | B1, B7 | partly fixed | `sim.fleet.HealingTest.aHealingEndsThoughTheCentreIsLost`, `itAlsoEndsIfTheHeirThenLosesIts`, `theNextAttemptKeepsTheWritesOfOneThatWasNeverClosed` and `aCutLinkBetweenTheTwoVotersIsHealed`, `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` and `anOverrideThatGivesWritesUpEndsThoughTheCentreIsLost` | A new field and a new call at level 5. A second attempt at a healing waits for the first one's heir, or for every member. |
 | [An accepted push gave the server other rows than the replica had](sync-push-differs-from-replica.md) | both of Turso's clients work, and acknowledged writes survive | fixed | `e2e/src/push-merge.test.ts`; `PushTest` | see [the design](../accepting-pushes.md) |
 | [Routing replicas on old disks gave false 404s, and revived a revoked API token](old-routing-disk-gives-404.md) | C2, C8, K4, S10 | fixed, but for a limit | `RoutingTest.soAreThoseWhoseMachinesHaveRebooted` and the two tests beside it | If most routing replicas reboot during a central outage, lists, unknown names and API tokens get 503 until the centre is back. |
-| [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | partly fixed | "a second database that crashes a host" in `e2e/src/crash.test.ts`, which failed before; for what is left, `crashes-go-on-elsewhere.mjs` and `abort-starts-no-quarantine.mjs` in `e2e/known`, expected to fail | after two such crashes, all of the organization's databases on those hosts get 403 until one is released |
+| [A tenant whose SQL crashes SQLite could go on with another database](crash-with-another-database.md) | one tenant cannot stop a node | fixed | `e2e/src/crash.test.ts` and `crash-regions.test.ts` | after two such crashes, all of the organization's databases get 403 until one is released |
 | [A region that is only cut off serves on after its restore](replaced-region-serves-on.md) | Never lose data that was confirmed as saved | fixed, but for a limit | `ReplacedRegionTest`, `e2e/src/region-cut-off.test.ts`; for the limit, `ReplacedRegionTest.itStopsWithNoLinkToo`, expected to fail | A region's restore first watches the backup for 8 s. Each host lists one folder of the store every 4 s. |
 | [A statement can outlive its deadline and keep a worker](statement-outlives-deadline.md) | U19, S15 | partly fixed | `RunawayTest`, `OverdueTest.theDatabasesOtherStreamsOutliveIt`, `LimitsTest.abandonedRunOfSlowCallsOnAStoredValueEnds` and `aRunThatNothingCouldStopMeetsOnlyShortValues` | a statement of over 500 calls in a row has a lower limit on values, and fewer calls suffice when little time is left. If it meets long values, it may get only a third of its time. A program of over 15 KiB is listed once, so an `INSERT` of 5,000 literal rows took 19.5 ms and not 11.6 ms (best of 40, on a busy machine) |
 | [A new fleet could stay at its release's oldest level](new-fleet-stays-at-old-level.md) | A new fleet reaches its newest level with no operator. | fixed | `NewFleetTest` | A new fleet's catalog has one more entry, with a field that release 0.4.0 ignores. |

@@ -34,7 +34,7 @@ import org.slf4j.LoggerFactory;
  * Puts a database in quarantine when its SQL crashes this node, as its host or as the edge that
  * imports or dumps it. The thread that crashed may be the loop, so the network is of no use: the
  * other replicas each get a datagram, sealed with the node secret, and a host's next start finds a
- * file.
+ * file. Whoever hears of it so tells all hosts.
  */
 final class CrashNotices {
   private static final Logger LOG = LoggerFactory.getLogger(CrashNotices.class);
@@ -135,10 +135,16 @@ final class CrashNotices {
     }
   }
 
+  /** Every host is told, since the account could go on with a database that others keep. */
   private void quarantine(Suspect suspect) {
     context
         .loop()
-        .execute(() -> context.network().send(context.name(), NodeCalls.QUARANTINE, suspect));
+        .execute(() ->
+            context
+                .topology()
+                .with(Role.HOST)
+                .forEach(
+                    host -> context.network().send(host.name(), NodeCalls.QUARANTINE, suspect)));
   }
 
   private byte[] seal(byte[] suspect) throws GeneralSecurityException {

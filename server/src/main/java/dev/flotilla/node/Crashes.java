@@ -10,6 +10,7 @@ import java.io.FileReader;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
@@ -40,6 +41,26 @@ public final class Crashes {
   private static final MethodHandle EXIT =
       Libc.function("_exit", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
+  private static final MethodHandle SIGACTION =
+      Libc.function(
+          "sigaction",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, ValueLayout.ADDRESS, ValueLayout.ADDRESS));
+  private static final MethodHandle FCNTL =
+      Libc.function(
+          "fcntl",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_INT),
+          Linker.Option.firstVariadicArg(2));
+
+  private static final int SIGABRT = 6;
+  private static final int SIGSEGV = 11;
+  private static final int F_SETPIPE_SZ = 1031;
+
+  /** More than a {@code struct sigaction} takes on any machine. */
+  private static final int SIGACTION_BYTES = 256;
+
+  /** Room for a whole report, so that the JVM can finish it and exit if the reader is stuck. */
+  private static final int PIPE_BYTES = 1 << 20;
+
   private static volatile Consumer<SqlThread.Subject> blame = _ -> {};
 
   private Crashes() {}
@@ -52,9 +73,24 @@ public final class Crashes {
       if (Libc.call(PIPE, ends) != 0 || Libc.call(DUP2, ends.get(JAVA_INT, 0), REPORT) < 0) {
         throw new IOException("cannot make a pipe at " + path);
       }
+      if (Libc.call(FCNTL, REPORT, F_SETPIPE_SZ, PIPE_BYTES) >= 0) {
+        reportAbortsToo(arena);
+      }
     }
     BufferedReader report = new BufferedReader(new FileReader(path, ISO_8859_1));
     Thread.ofPlatform().name("crashes").daemon().start(() -> await(report));
+  }
+
+  /**
+   * The C library aborts when it finds its stack or heap damaged, and the JVM has no handler for
+   * that. The one that it has for a bad address reports any signal that it does not expect.
+   */
+  private static void reportAbortsToo(Arena arena) throws IOException {
+    MemorySegment action = arena.allocate(SIGACTION_BYTES, Long.BYTES);
+    if (Libc.call(SIGACTION, SIGSEGV, MemorySegment.NULL, action) != 0
+        || Libc.call(SIGACTION, SIGABRT, action, MemorySegment.NULL) != 0) {
+      throw new IOException("cannot handle SIGABRT");
+    }
   }
 
   /** The action is the last thing that the process does, and can count on no other thread. */

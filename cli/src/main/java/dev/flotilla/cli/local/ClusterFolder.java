@@ -79,6 +79,7 @@ record ClusterFolder(Path path) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     Resources.readLines(Resources.getResource("node-jvm.options"), UTF_8).stream()
         .filter(line -> line.startsWith("-"))
+        .map(line -> line.replace("\"", ""))
         .forEach(command::add);
     if (fleet.nodes().size() > 2 * cores) {
       // The optimising compilers would take every core after a start, and calls would miss their

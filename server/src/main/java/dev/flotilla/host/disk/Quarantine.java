@@ -24,8 +24,9 @@ import org.slf4j.LoggerFactory;
  * The databases whose SQL has crashed a host. This node runs none of it until an operator says so,
  * or a client's retries would kill each replica in turn.
  *
- * <p>A node that is crashing tells the shard's members as its last act. The list is no part of the
- * shard's state: a member that misses the news costs one more crash, and no data.
+ * <p>A node that is crashing tells the shard's members as its last act, and they tell all hosts.
+ * The list is no part of any shard's state: a host that misses the news costs one more crash, and
+ * no data.
  */
 public final class Quarantine {
   private static final Logger LOG = LoggerFactory.getLogger(Quarantine.class);
@@ -94,6 +95,9 @@ public final class Quarantine {
   }
 
   private void add(Suspect suspect) {
+    if (suspect.equals(suspects.get(suspect.getId()))) {
+      return;
+    }
     LOG.warn(
         "Database {} is in quarantine: its SQL crashed {}",
         suspect.getId(),
