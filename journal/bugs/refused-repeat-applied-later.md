@@ -2,7 +2,7 @@
 
 - **Promise:** D6
 - **State:** fixed from level 7 on, but for a limit
-- **Test:** `EarlierTriesTest`, and `e2e/src/refused-repeats.test.ts`
+- **Test:** `EarlierTriesTest`, and `e2e/src/paused-edge.test.ts`
 - **Cost:** a keyed request that could commit, but writes nothing, takes a round of the log and about 200 bytes for a day. The next try under that key takes a round trip to its edge. Each keyed request takes one more system call at its edge.
 
 **Found by** an independent tester of stored operations. An edge was cut off for half a second with a payment. The client repeated that at another edge, and was told "not enough money". Money came in, the link healed, and the first try paid.

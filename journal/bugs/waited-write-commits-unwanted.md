@@ -2,7 +2,7 @@
 
 - **Promise:** D30, S8 and S31
 - **State:** fixed
-- **Test:** `StillWantedTest`, and `DeliveryTest.aLateReadIsNotShownToATokenThatHasDied`
+- **Test:** `StillWantedTest`, `e2e/src/paused-edge.test.ts`, and `DeliveryTest.aLateReadIsNotShownToATokenThatHasDied`
 - **Cost:** a write that comes over 100 ms late keeps the lock for a round trip to its edge. Each forwarded query has 9 more bytes.
 
 **Found by** an independent tester of overload. On a full host, writes ran up to 34 s after their group's tokens had been rotated. Of 17 updates whose clients had hung up, all 17 later replaced a newer, confirmed value.
@@ -13,3 +13,7 @@ A commit that was staged for long was not checked for a hang-up either.
 **Fix.** There is now one check, before a commit is published or an answer is shown: see [the design](../still-wanted.md).
 
 **The same mistake elsewhere.** Reads had it too, in their objects and as lone reads. And an edge that had no current news of a group vouched for its tokens all the same, as it could just after a pause. It now says that it does not know yet.
+
+A request can also wait before its edge. We paused an edge, sent an update, hung up, and wrote a newer value elsewhere. The edge then resumed and replaced that, over HTTP and over a WebSocket, even with the fix above.
+It read the request before the FIN behind it, and so took it for a prompt one. Epoll reports that FIN with the request, so the edge now notes it first, and such a client is looked for before the commit.
+That costs a write of a client that has only finished sending a round trip to it, with the lock held.

@@ -36,8 +36,8 @@ export class Raw {
   }
 
   /** Opens a WebSocket, and says hello. */
-  static async webSocket(database: Database): Promise<Raw> {
-    const raw = await Raw.open(database.url());
+  static async webSocket(database: Database, edge?: number): Promise<Raw> {
+    const raw = await Raw.open(database.url(edge));
     const accepted = once(raw.socket, "data");
     await raw.head(`GET ${new URL(database.url()).pathname}`, [
       "Connection: Upgrade",

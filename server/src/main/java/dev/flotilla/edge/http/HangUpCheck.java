@@ -24,6 +24,14 @@ public interface HangUpCheck {
   boolean isNeeded();
 
   /**
+   * Whether it has sent its FIN. It may then have gone long ago, since its request may have waited
+   * with that on a link, or in the socket of an edge that was paused.
+   */
+  default boolean hasSentFin() {
+    return false;
+  }
+
+  /**
    * Whether the client is seen to be there. If it has gone, the connection is closed. That takes a
    * round trip, and may work only four times for a request. It never fails.
    */

@@ -74,7 +74,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       new HangUpCheck() {
         @Override
         public boolean isNeeded() {
-          return inputEnded || readingPaused;
+          return hasSentFin || inputEnded || readingPaused;
+        }
+
+        @Override
+        public boolean hasSentFin() {
+          return hasSentFin;
         }
 
         @Override
@@ -111,6 +116,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
   private volatile boolean readingPaused;
   private long backlogSinceNanos;
   private volatile boolean inputEnded;
+
+  /** Set before the bytes that came with the FIN are read, and so before {@link #inputEnded}. */
+  private volatile boolean hasSentFin;
+
   private @Nullable HangUpProbe probe;
 
   /** If it has come from another loop: when, and up to when that one had read it. */
@@ -134,6 +143,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     this.unreadCharge = new Charge(Budget.NOBODY, BLOCK_BYTES, budget::holdUnread);
     this.shortExchange = new ShortExchange(server, this);
     channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+    DirectSocket.onPeerEnded(channel, this::onPeerEnded);
     if (plain != null) {
       plain.readFor(this, HttpServer.READS_PER_TURN);
     }
@@ -186,6 +196,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       LOG.error("Closing a client's connection after an unexpected exception", cause);
     }
     close();
+  }
+
+  private void onPeerEnded() {
+    hasSentFin = true;
+    channel.attr(Occupant.HAS_SENT_FIN).set(true);
   }
 
   Channel channel() {
@@ -639,7 +654,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     }
     // A FIN can be stuck only behind bytes that the kernel has no room for.
     boolean wouldShow =
-        !inputEnded && channel instanceof UnixChannel socket && SocketQueues.isAllRead(socket);
+        !hasSentFin
+            && !inputEnded
+            && channel instanceof UnixChannel socket
+            && SocketQueues.isAllRead(socket);
     return wouldShow ? completedFuture(channel.isActive()) : reserveProbe().check();
   }
 }

@@ -1,11 +1,15 @@
 package dev.flotilla.edge.http;
 
 import dev.flotilla.runtime.Failure;
+import io.netty.util.AttributeKey;
 
 /**
  * A client's connection, as it looks to a server that is short of connections or memory, or stops.
  */
 public interface Occupant {
+  /** A channel has it from before it reads the bytes that came with its client's FIN. */
+  AttributeKey<Boolean> HAS_SENT_FIN = AttributeKey.valueOf("hasSentFin");
+
   /** How long the server has been waiting for the client, or 0 if it is the other way round. */
   long stalledNanos(long nowNanos);
 

@@ -251,7 +251,8 @@ final class Delivery extends SentQuery {
     host = member;
     sent = null;
     era = knownEra();
-    isClientInDoubt = hasWaited(leftNanos) && hangUpCheck().isNeeded();
+    HangUpCheck check = hangUpCheck();
+    isClientInDoubt = hasWaited(leftNanos) ? check.isNeeded() : check.hasSentFin();
     leaderAck = LeaderAck.getDefaultInstance();
   }
 

@@ -2,6 +2,7 @@ package dev.flotilla.edge.socket;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
 import dev.flotilla.edge.query.Address;
@@ -15,6 +16,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.websocketx.WebSocketDecoderConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerHandshaker13;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The opening handshake, which chooses the encoding. The token comes later, in a hello. */
@@ -65,8 +67,10 @@ public final class SocketEndpoint {
           WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(maxBytes).build();
       new WebSocketServerHandshaker13("", subprotocol, frames).handshake(channel, head);
       channel.pipeline().addLast(new Fragments(maxBytes));
+      // Unlike one of HTTP, a client that has finished sending waits for nothing.
+      BooleanSupplier isOpen = () -> channel.isActive() && !channel.hasAttr(Occupant.HAS_SENT_FIN);
       Conversation conversation =
-          new Conversation(clientLoop, address, Queries.Caller.onWebSocket(channel::isActive));
+          new Conversation(clientLoop, address, Queries.Caller.onWebSocket(isOpen));
       return new Socket(clientLoop, channel, encoding, conversation, mover).start();
     });
   }

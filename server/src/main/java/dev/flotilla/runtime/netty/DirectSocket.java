@@ -60,6 +60,7 @@ public final class DirectSocket implements EpollIoHandle {
   private final Socket socket;
   private final IdleTime idle;
   private @Nullable Receiver receiver;
+  private Runnable onPeerEnded = () -> {};
   private int readsPerTurn;
   private boolean wantsInput;
 
@@ -75,6 +76,20 @@ public final class DirectSocket implements EpollIoHandle {
             && channel.pipeline().get(SslHandler.class) == null
         ? OF_THREAD.get().sockets.get(epoll.fd())
         : null;
+  }
+
+  /**
+   * Runs {@code task} as soon as the peer is known to have sent its FIN or a reset, which is before
+   * its last bytes are read. Call it on the channel's loop. It holds until the channel leaves that.
+   */
+  public static void onPeerEnded(Channel channel, Runnable task) {
+    DirectSocket socket =
+        channel instanceof EpollSocketChannel epoll
+            ? OF_THREAD.get().sockets.get(epoll.fd())
+            : null;
+    if (socket != null) {
+      socket.onPeerEnded = task;
+    }
   }
 
   public void readFor(Receiver lastHandler, int maxReadsPerTurn) {
@@ -107,7 +122,11 @@ public final class DirectSocket implements EpollIoHandle {
   public void handle(IoRegistration registration, IoEvent event) {
     idle.end();
     Receiver direct = receiver;
-    if (direct == null || ((EpollIoEvent) event).ops().value() != EpollIoOps.EPOLLIN.value()) {
+    EpollIoOps ready = ((EpollIoEvent) event).ops();
+    if (direct == null || ready.value() != EpollIoOps.EPOLLIN.value()) {
+      if (ready.contains(EpollIoOps.EPOLLRDHUP)) {
+        onPeerEnded.run();
+      }
       channel.handle(registration, event);
       return;
     }
