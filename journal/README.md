@@ -166,6 +166,7 @@ Each file gives the state of things when it was written, under the names that th
 - [An override that loses nothing is a healing](override-as-healing.md)
 - [One reader for a shard's backup places](backup-places.md)
 - [A backup that keeps up, and costs a tenth](backup-layout.md)
+- [A missing object is no proof that nothing was there](missing-objects.md)
 - [A store that has outgrown its caches](cold-store.md)
 - [Lots that arrive late, and rows that were thrown away](late-lots.md)
 - [Regular expressions, and editions of the functions](regular-expressions.md)

@@ -569,3 +569,13 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `LockingTest.lostTransactionFailsUntilRollback`, `LimitsTest.limitNeverLeavesAStatementHalfDone` | They send their `COMMIT` after their other statements, which must still get `TRANSACTION_LOST`. So must the `COMMIT`. |
 | `MisledClientsTest.aDropTakesNoChildWithItAfterAPragmaThatWasIgnored` | Its second `COMMIT` must now fail for want of a transaction. |
 | `RefusedReleaseTest.soDoesADiskThatFillsOnceSqliteHasCommitted` | Its case with a `COMMIT` is now in `FailedCommitTest`, which also checks that nothing of the transaction is kept or billed. |
+
+## Missing objects of a backup
+
+| Test | Change |
+|---|---|
+| `BackupCostTest.requestsGrowWithHostsAndNotWithShards` | **Weaker.** A busy host may make 10 requests in a round, where it was 8. Those are the put and the delete of the [marks that follow a bundle](missing-objects.md#the-last-object). |
+| `BundledLogTest.sectionsCountOnlyThroughPointer` | Reversed, since it had expected the bug. |
+| The export from a lost fleet in `backup.test.ts` | Stricter. It must be refused first, and then passes with `--accept-older`. |
+| `BackupAudit`, and the damaged object in `region-restore.test.ts` | As strict. The first exports from its stopped fleet with `--accept-older`, and the second expects that option in the refusal. |
+| `SimThreads` | A thread that reads ahead may now pause, which takes no time, as its requests take none. |

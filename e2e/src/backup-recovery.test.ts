@@ -3,8 +3,9 @@ import { cp, mkdir, readdir, readFile, rm, writeFile } from "node:fs/promises";
 import { join } from "node:path";
 import { describe, it } from "node:test";
 import { Account, Database } from "./support/account.js";
-import { backedUp } from "./support/backup.js";
+import { backedUp, backupStatus } from "./support/backup.js";
 import { Cluster, flotilla } from "./support/cluster.js";
+import { run } from "./support/command.js";
 import { assertError, call, ok } from "./support/http.js";
 import { eventually, sleep } from "./support/wait.js";
 
@@ -190,24 +191,58 @@ describe("a fleet's restore that loses a copy", () => {
 });
 
 describe("a restore of shards that loses a copy", () => {
-  it("keeps its deleted source for the operator", async () => {
+  const RESTORE = ["shard", "restore", "--accept-data-loss"];
+  const isOwed = async () =>
+    (await backupStatus(successor)).warnings.some((it) => it.includes("yet to be brought back"));
+
+  /** Gives the source of a rename that the hosts' backups lack, once their disks are lost. */
+  async function loseRename(name: string, value: number): Promise<Database> {
     const account = heirOf(owner);
-    const names = await account.names();
-    const original = await account.create("original", table(6));
+    const original = await account.create(name, table(value));
     await backedUp(successor);
     const setBack = await keepShardsBackups(successor);
-    const seed = { type: "database", name: "original" };
-    ok(await account.call("/databases", { body: { name: "renamed", seed } }));
-    ok(await account.tryDelete("original"));
+    const seed = { type: "database", name };
+    ok(await account.call("/databases", { body: { name: `${name}-renamed`, seed } }));
+    ok(await account.tryDelete(name));
     const hosts = successor.withRole("host");
     await Promise.all(hosts.map((host) => host.kill()));
     await setBack();
     await Promise.all(hosts.map((host) => rm(host.entry.data_dir, { recursive: true })));
     await Promise.all(hosts.map((host) => host.start()));
+    return original;
+  }
 
-    await flotilla("shard", "restore", "--accept-data-loss", "--dir", successor.dir);
+  it("keeps its deleted source for the operator", async () => {
+    const names = await heirOf(owner).names();
+    const original = await loseRename("original", 6);
 
-    assert.deepEqual(await account.names(), [...names, "renamed"].sort());
+    await flotilla(...RESTORE, "--dir", successor.dir);
+
+    assert.deepEqual(await heirOf(owner).names(), [...names, "original-renamed"].sort());
     assert.deepEqual(await rowsOf(await copyOf(original)), [6]);
+  });
+
+  it("owes that after an override too, and no command succeeds until one has done it", async () => {
+    const original = await loseRename("overridden", 9);
+    const override = ["shard", "override", "1000", "--accept-data-loss", "--dir", successor.dir];
+    await eventually(async () => {
+      assert.match((await run(override)).stderr, /not all databases.*have no copy yet/);
+    });
+
+    const { edges, admin_token } = successor.file;
+    const elsewhere = ["--url", edges[0]?.url ?? "", "--admin-token", admin_token];
+    const withoutFolder = await run([...RESTORE, ...elsewhere, "--dir", objects]);
+    assert.equal(withoutFolder.status, 1);
+    assert.match(withoutFolder.stderr, /needs the fleet's folder/);
+    await eventually(async () => {
+      assert.ok(await isOwed());
+    });
+
+    await flotilla(...RESTORE, "--dir", successor.dir);
+
+    assert.deepEqual(await rowsOf(await copyOf(original)), [9]);
+    await eventually(async () => {
+      assert.ok(!(await isOwed()));
+    });
   });
 });

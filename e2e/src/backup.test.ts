@@ -293,7 +293,9 @@ describe("a fleet that is lost", () => {
     const { edges, admin_token } = successor.file;
     const newFleet = ["--url", edges[0]?.url ?? "", "--admin-token", admin_token];
     const oldBackup = ["--dir", safe, "--org", owner.slug];
-    await flotilla("backup", "export", "app", join(safe, "app.db"), ...oldBackup, ...newFleet);
+    const args = ["backup", "export", "app", join(safe, "app.db"), ...oldBackup, ...newFleet];
+    assert.match((await run(args)).stderr, /may lack confirmed writes; --accept-older/);
+    await flotilla(...args, "--accept-older");
   });
 
   it("has the shards that its successor's backup lacks, when that is lost too", async () => {

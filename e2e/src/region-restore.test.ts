@@ -105,7 +105,10 @@ it("so does one whose backup has a damaged object", async () => {
   assert.ok(name);
   const sound = await readFile(join(regional, name));
   await writeFile(join(regional, name), "damaged");
-  assert.match((await restore()).stderr, /fails its checksum; nothing was changed/);
+  assert.match(
+    (await restore()).stderr,
+    /fails its checksum; .*--accept-older.*; nothing was changed/,
+  );
   await writeFile(join(regional, name), sound);
   assert.deepEqual(await members(), before);
 });

@@ -44,6 +44,16 @@ Some of the files share a cause.
 | [A new control node backed the catalog up to an unmounted folder, and a confirmed delete came back](new-control-backs-up-nowhere.md) | Nothing is backed up while the disk is not mounted | fixed | `BackupFoldersTest` | A new backup in a folder begins only once most hosts are up. |
 | [The status hid a drained node's set-aside copies, and called it safe to stop](drained-node-hides-set-aside.md) | The status warns until the file is deleted | fixed | "the warning outlasts a drain" in `e2e/src/set-aside.test.ts` | A drained node that is silent can hold a status up for a second. |
 | [The D1 binding refused a text that was cut inside an emoji](d1-refuses-cut-emoji.md) | Your own queries stay as they are | fixed | "takes a text that was cut inside an emoji" in `e2e/src/d1/binding.ts` | none |
+| [A lost note sent a restore to a place that the shard had left](lost-note-restores-older.md) | O37, O38 | fixed | `EveryObjectTest` | With regions' places, a listing of each for a reader, and a request for each shard every 15 s |
+| [A lost pointer hid a shard's bundles, and a lost last segment left no trace](lost-pointer-restores-older.md) | O38 | fixed | `EveryObjectTest` | A busy host makes one more put and delete every 4 s |
+| [A large backup noticed a lost object only after an hour](lost-object-unseen-in-large-backup.md) | O37 | fixed for the newest objects | `DamagedBackupTest` | Three requests for each shard every 15 s |
+| [An export exited with 0 though it could not know that it had the last writes](export-of-a-lost-fleet-exits-with-0.md) | O30 | fixed | `e2e/src/backup.test.ts` | It needs an option while the fleet is down |
+| [Rot in a store passed for an outage](rot-passes-for-an-outage.md) | O37 | fixed | `DamagedBackupTest` | Two more requests for each failed read |
+| [One damaged part kept a whole shard from being restored](damaged-part-costs-whole-shard.md) | O38 | fixed for pages | `DamagedBackupTest` | none |
+| [Bringing deleted databases back was one try, inside one command](recovery-was-one-try.md) | BK10, BK13 | fixed | `e2e/src/backup-recovery.test.ts` | One listing every 5 s, and a restore must write to the backup |
+| [A restore kept an organization's delete, and recovered none of its databases](organization-delete-loses-copy.md) | BK10 | fixed | `LateDeletesTest` | none |
+| [Deleted data stayed in what the expiry could not list](expiry-misses-what-it-cannot-list.md) | O34 | fixed | `StoresTest` | A listing of every place, 16 times in each retention |
+| [An export claimed a gap just after a snapshot](export-claims-gap.md) | O30 | fixed | `RestoreTest` | It may wait 4 s longer |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

@@ -17,6 +17,15 @@ export interface Bucket {
   secret_access_key: string;
 }
 
+/** The folder in which each server keeps its bucket's objects, one subfolder for each. */
+const folders = new WeakMap<Bucket, string>();
+
+export function folderOf(bucket: Bucket): string {
+  const folder = folders.get(bucket);
+  assert.ok(folder);
+  return folder;
+}
+
 /** Starts an S3 server of the test's own, on loopback, with one bucket. It ends with the file. */
 export async function startMinio(port: number): Promise<Bucket> {
   const settings = {
@@ -28,6 +37,7 @@ export async function startMinio(port: number): Promise<Bucket> {
   };
   const dir = await mkdtemp(join(tmpdir(), "flotilla-minio-"));
   await mkdir(join(dir, "data", settings.bucket), { recursive: true });
+  folders.set(settings, join(dir, "data", settings.bucket, settings.prefix));
   const server = spawn("minio", ["server", "--address", `127.0.0.1:${port}`, join(dir, "data")], {
     stdio: "ignore",
     env: {

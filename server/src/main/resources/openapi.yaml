@@ -467,10 +467,11 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [shard, members]
+                required: [shard, members, restored]
                 properties:
                   shard: { type: integer }
                   members: { type: array, items: { type: string } }
+                  restored: { type: boolean, description: The shard was loaded from its backup. }
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }
@@ -499,6 +500,9 @@ paths:
               properties:
                 to: { type: string, description: The region that takes its place. }
                 accept_data_loss: { type: boolean, description: It must be true. }
+                accept_older:
+                  type: boolean
+                  description: Go on though the backup lacks something. Each shard's restore then needs it too.
             example: { to: region-3, accept_data_loss: true }
       responses:
         "200":
@@ -543,7 +547,7 @@ paths:
                 accept_data_loss: { type: boolean, description: It must be true. }
                 accept_older:
                   type: boolean
-                  description: Take a backup that ends before the shard's last override or restore.
+                  description: Take what the backup has, though it ends early or has damaged objects.
             example: { accept_data_loss: true }
       responses:
         "200":
@@ -552,7 +556,7 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [shard, done, bytes, total_bytes, as_of]
+                required: [shard, done, bytes, total_bytes, as_of, missing]
                 properties:
                   shard: { type: integer }
                   done: { type: boolean, description: The shard has a leader. }
@@ -562,6 +566,10 @@ paths:
                     type: [string, "null"]
                     format: date-time
                     description: When its last change was backed up.
+                  missing:
+                    type: array
+                    items: { type: string }
+                    description: What the backup lacked, if `accept_older` let the restore go on.
         "400": { $ref: "#/components/responses/BadRequest" }
         "401": { $ref: "#/components/responses/Unauthorized" }
         "404": { $ref: "#/components/responses/NotFound" }

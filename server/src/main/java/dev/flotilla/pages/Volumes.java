@@ -60,10 +60,14 @@ public final class Volumes {
     return !PageKeys.isRecord(key) || PageCodec.isIntact(value);
   }
 
+  /** Whether all of a shard's keys from one to another are page records. */
+  public static boolean arePages(byte[] first, byte[] last) {
+    return PageKeys.isRecord(first) && PageKeys.isRecord(last);
+  }
+
   /** Whether all of a shard's keys from one to another are page records of other families. */
   public static boolean areOthersPages(byte[] first, byte[] last, long family) {
-    return PageKeys.isRecord(first)
-        && PageKeys.isRecord(last)
+    return arePages(first, last)
         && (Long.compareUnsigned(family, PageKeys.familyOfRecord(first)) < 0
             || Long.compareUnsigned(family, PageKeys.familyOfRecord(last)) > 0);
   }

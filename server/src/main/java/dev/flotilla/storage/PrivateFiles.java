@@ -11,18 +11,26 @@ import java.nio.file.attribute.PosixFilePermissions;
 
 /** Durable files and folders for their owner alone, because they hold secrets or tenants' data. */
 public final class PrivateFiles {
+  /** The start of the name of a file that is still being written, or that a crash has left. */
+  public static final String DRAFT = ".draft";
+
   private PrivateFiles() {}
 
   /** Replaces the file whole. */
   public static void write(Path file, byte[] content) throws IOException {
     Path folder = file.toAbsolutePath().resolveSibling("");
-    Path draft = Files.createTempFile(folder, ".draft", ""); // Its mode is 600.
-    // Not SYNC: the content is written in pieces of 8 KiB, and each would wait for the disk.
-    Files.write(draft, content, WRITE);
-    try (FileChannel channel = FileChannel.open(draft, WRITE)) {
-      channel.force(true);
+    Path draft = Files.createTempFile(folder, DRAFT, ""); // Its mode is 600.
+    try {
+      // Not SYNC: the content is written in pieces of 8 KiB, and each would wait for the disk.
+      Files.write(draft, content, WRITE);
+      try (FileChannel channel = FileChannel.open(draft, WRITE)) {
+        channel.force(true);
+      }
+      Files.move(draft, file, ATOMIC_MOVE);
+    } catch (IOException e) {
+      Files.deleteIfExists(draft);
+      throw e;
     }
-    Files.move(draft, file, ATOMIC_MOVE);
     syncFolder(folder);
   }
 

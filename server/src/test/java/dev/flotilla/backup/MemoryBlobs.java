@@ -7,6 +7,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
@@ -14,6 +16,10 @@ import java.util.stream.Stream;
 public final class MemoryBlobs implements BlobStore {
   public final NavigableMap<String, byte[]> objects = new ConcurrentSkipListMap<>();
   private final Map<String, Long> written = new HashMap<>();
+
+  /** Their reads fail as in an outage, which is how stores report rot, until they are put again. */
+  public final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+
   public long nowMillis;
   public boolean isDown;
   public int pageObjects = 1_000;
@@ -26,6 +32,7 @@ public final class MemoryBlobs implements BlobStore {
   public void put(String folder, String name, byte[] content) {
     checkUp();
     objects.put(folder + "/" + name, content);
+    unreadable.remove(folder + "/" + name);
     written.put(folder + "/" + name, nowMillis);
     if (losesNextAnswer) {
       losesNextAnswer = false;
@@ -36,8 +43,11 @@ public final class MemoryBlobs implements BlobStore {
   @Override
   public byte[] get(String folder, String name) {
     checkUp();
+    if (unreadable.contains(folder + "/" + name) && objects.containsKey(folder + "/" + name)) {
+      throw Code.UNAVAILABLE.because("please reduce your request rate");
+    }
     return Optional.ofNullable(objects.get(folder + "/" + name))
-        .orElseThrow(() -> Code.NOT_FOUND.because("the backup lacks " + name));
+        .orElseThrow(() -> Code.NOT_FOUND.because("the backup lacks " + folder + "/" + name));
   }
 
   @Override

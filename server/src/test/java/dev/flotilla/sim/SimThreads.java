@@ -50,6 +50,9 @@ public final class SimThreads implements Threads, AutoCloseable {
 
   @Override
   public void waitFor(CompletableFuture<?> future, Duration limit) {
+    if (!canWait()) {
+      return; // Its requests take no time either.
+    }
     CompletableFuture<Void> timeUp = new CompletableFuture<>();
     Loop loop = context.loop();
     loop.execute(() -> loop.schedule(limit, () -> timeUp.complete(null)));

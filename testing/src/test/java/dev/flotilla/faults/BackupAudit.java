@@ -89,7 +89,7 @@ final class BackupAudit {
   }
 
   void checkLastStates() {
-    checkWhole(run, "backup", "the backup");
+    checkWhole(run, "backup", "the backup", "--accept-older"); // The fleet has stopped.
   }
 
   /** The databases of the running fleet whose files are in {@code dir}. */
@@ -97,13 +97,13 @@ final class BackupAudit {
     checkWhole(dir, "db", title);
   }
 
-  private void checkWhole(Path dir, String command, String title) {
+  private void checkWhole(Path dir, String command, String title, String... options) {
     audits.parallelStream()
         .forEach(audit ->
             attempt(
                 audit.name() + " in " + title,
                 () -> {
-                  List<Long> log = exportedLog(dir, command, audit);
+                  List<Long> log = exportedLog(dir, command, audit, options);
                   expect(
                       log.equals(audit.log()),
                       "it has another log, of %d values for %d",

@@ -78,7 +78,7 @@ public record FleetFolder(Path dir) {
     if (fleet == null) {
       FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
       fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
-      DeleteRecovery.planForFleet(lost, from, dir);
+      DeleteRecovery.planForFleet(lost, from, fleet, dir);
     } else {
       // An earlier run filled the store, and was cut short while it wrote the nodes' folders.
       checkArgument(

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static dev.flotilla.cli.fleet.ShardCommand.RESTORE_RISK;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.flotilla.cli.remote.ManagementClient;
 import dev.flotilla.cli.remote.Target;
 import dev.flotilla.cli.restore.ShardRestores;
@@ -36,14 +37,15 @@ public final class RegionCommand {
               description = "The region that takes its place.")
           String to,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
+      @Option(names = "--accept-older", description = ShardCommand.ACCEPT_OLDER)
+          boolean acceptOlder,
       @Mixin Target target)
       throws IOException, InterruptedException {
     checkArgument(
         accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RESTORE_RISK);
-    JsonNode begun = begin(target.admin().at("regions", region, "restore"), to);
+    JsonNode begun = begin(target.admin().at("regions", region, "restore"), to, acceptOlder);
     List<Integer> shards = begun.path("shards").valueStream().map(JsonNode::asInt).toList();
-    ShardRestores restores =
-        new ShardRestores(target.admin(), target.dir(), /* acceptOlder= */ false);
+    ShardRestores restores = new ShardRestores(target.admin(), target.dir(), acceptOlder);
     Collection<JsonNode> answers = restores.restore(shards);
     target.print(
         ManagementClient.object()
@@ -53,10 +55,14 @@ public final class RegionCommand {
             .formatted(answers.size(), to));
   }
 
-  private static JsonNode begin(ManagementClient restore, String to) {
+  private static JsonNode begin(ManagementClient restore, String to, boolean acceptOlder) {
+    ObjectNode order = ManagementClient.object().put("to", to).put("accept_data_loss", true);
+    if (acceptOlder) {
+      order.put("accept_older", true); // An edge of 0.6.0 refuses the field.
+    }
     while (true) {
       try {
-        return restore.post(ManagementClient.object().put("to", to).put("accept_data_loss", true));
+        return restore.post(order);
       } catch (Reply.FailedException e) {
         if (!e.reply().message().contains(RegionRestores.STILL_READING)) {
           throw e;

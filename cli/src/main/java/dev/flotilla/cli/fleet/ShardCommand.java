@@ -23,6 +23,8 @@ public final class ShardCommand {
   private static final String RISK = "Writes that only its absent members hold are lost.";
   static final String RESTORE_RISK =
       "Writes that the backup lacks are lost, and so are the databases that were created since.";
+  static final String ACCEPT_OLDER =
+      "Take what the backup has, though it ends early or has damaged objects.";
 
   @Command(
       name = "override",
@@ -43,8 +45,11 @@ public final class ShardCommand {
               description = "Give up what only the backup has. With no copy, found it empty.")
           boolean discardBackup,
       @Mixin Target target)
-      throws IOException {
+      throws IOException, InterruptedException {
     checkArgument(accepted, "this can lose data. %s Pass --accept-data-loss to go ahead.", RISK);
+    ShardRestores restores =
+        new ShardRestores(target.admin(), target.dir(), /* acceptOlder= */ false);
+    boolean hasRestored = false;
     for (int shard : shards) {
       JsonNode answer =
           target
@@ -56,6 +61,13 @@ public final class ShardCommand {
                       .put("discard_backup", discardBackup));
       target.print(
           answer, "Shard " + shard + " has a leader. `flotilla status` names what it has lost.");
+      if (answer.path("restored").asBoolean()) {
+        restores.onRestored(shard, answer);
+        hasRestored = true;
+      }
+    }
+    if (hasRestored) {
+      var _ = restores.recoverDeleted();
     }
   }
 
@@ -73,10 +85,7 @@ public final class ShardCommand {
               description = "Their numbers (default: all that have no copy).")
           @Nullable List<Integer> shards,
       @Option(names = "--accept-data-loss", description = "Accept that risk.") boolean accepted,
-      @Option(
-              names = "--accept-older",
-              description = "Take a backup that ends before the shard's last override or restore.")
-          boolean acceptOlder,
+      @Option(names = "--accept-older", description = ACCEPT_OLDER) boolean acceptOlder,
       @Mixin Target target)
       throws IOException, InterruptedException {
     checkArgument(

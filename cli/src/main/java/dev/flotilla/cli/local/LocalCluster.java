@@ -81,8 +81,11 @@ final class LocalCluster {
     return ClusterFiles.write(folder.path(), fleet, nodes);
   }
 
-  /** For a cluster whose catalog has been restored. Shards that have a copy stay as they are. */
-  void restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
+  /**
+   * For a cluster whose catalog has been restored. Shards that have a copy stay as they are. False
+   * if deleted databases are still to be brought back.
+   */
+  boolean restoreShards(Http http, ClusterFile cluster) throws IOException, InterruptedException {
     await(http, cluster, status -> status.hasNonNull("sequencer") && hasEveryReplica(status));
     EdgeClient edge = new EdgeClient(http, cluster.edges().getFirst().url(), START_TIME);
     ManagementClient admin = new ManagementClient(edge, "/admin/v1", cluster.adminToken());
@@ -90,9 +93,11 @@ final class LocalCluster {
     restores.restoreAll();
     try {
       restores.recoverDeleted();
+      return true;
     } catch (IOException e) {
       // A failure would stop the nodes, which the remedy needs.
-      System.err.println("warning: " + e.getMessage());
+      System.err.println("error: " + e.getMessage());
+      return false;
     }
   }
 

@@ -158,7 +158,7 @@ public final class UpCommand implements Callable<Integer> {
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
         fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
-        DeleteRecovery.planForFleet(lost, requireNonNull(restore), folder.path());
+        DeleteRecovery.planForFleet(lost, requireNonNull(restore), fleet, folder.path());
         PrivateFiles.write(unfinished, new byte[0]);
       }
       isRestoring = fleet.restoredFrom() != null && FileChecks.exists(unfinished);
@@ -169,10 +169,9 @@ public final class UpCommand implements Callable<Integer> {
       Runtime.getRuntime().addShutdownHook(stopper);
       cluster = nodes.start();
     }
+    boolean isDone;
     try (Http http = new Http()) {
-      if (isRestoring) {
-        restoreShards(nodes, http, cluster);
-      }
+      isDone = !isRestoring || restoreShards(nodes, http, cluster);
       nodes.awaitReady(http, cluster);
       if (isNew) {
         nodes.awaitNewestLevel(http, cluster);
@@ -184,14 +183,14 @@ public final class UpCommand implements Callable<Integer> {
       nodes.watch();
     }
     release(stopper);
-    return 0;
+    return isDone ? 0 : 1;
   }
 
   /** With no {@code --restore}, the nodes run on, so that a refused shard can be overridden. */
-  private void restoreShards(LocalCluster nodes, Http http, ClusterFile cluster)
+  private boolean restoreShards(LocalCluster nodes, Http http, ClusterFile cluster)
       throws IOException, InterruptedException {
     try {
-      nodes.restoreShards(http, cluster);
+      return nodes.restoreShards(http, cluster);
     } catch (Reply.FailedException e) {
       if (restore != null) {
         throw e;
@@ -201,6 +200,7 @@ public final class UpCommand implements Callable<Integer> {
               + " backup is of no use, `flotilla shard override --discard-backup`"
               + " founds it empty.%n",
           e.getMessage());
+      return true; // That command does the rest.
     }
   }
 

@@ -68,9 +68,12 @@ public final class BackupCommand {
             "The organization that owned it, if that is not the one that --org names now.")
     private @Nullable Long account;
 
-    /** With {@code mayBeDown}, it does not wait for a fleet or a shard that is down. */
-    DatabaseRestore.Restored writeTo(Path file, Target target, boolean mayBeDown)
-        throws IOException {
+    @Option(
+        names = "--accept-older",
+        description = "Take the state at which the backup ends, if the fleet or the shard is down.")
+    private boolean acceptOlder;
+
+    DatabaseRestore.Restored writeTo(Path file, Target target) throws IOException {
       FleetFile fleet = fleetOf(target);
       Backup backup = fleet.requireBackup().open(fleet.id());
       var wanted =
@@ -79,7 +82,11 @@ public final class BackupCommand {
               Optional.ofNullable(account),
               name,
               Optional.ofNullable(at).map(Wanted::time));
-      Present present = ConfirmedEnds.present(backup, target, fleet.adminToken(), mayBeDown);
+      if (acceptOlder) {
+        backup = backup.searchingWhatAnswers();
+      }
+      Present present =
+          ConfirmedEnds.present(backup, target, fleet.adminToken(), acceptOlder || at != null);
       return new DatabaseSearch(backup, present).toFile(wanted, file);
     }
 
@@ -110,7 +117,7 @@ public final class BackupCommand {
       throws IOException {
     Path file = Files.createTempFile("flotilla-restore", ".db");
     file.toFile().deleteOnExit();
-    DatabaseRestore.Restored restored = wanted.writeTo(file, target, /* mayBeDown= */ false);
+    DatabaseRestore.Restored restored = wanted.writeTo(file, target);
     System.err.println(describe(restored));
     new ImportCommand(target, name, group == null ? pinnedGroup(restored, target) : group)
         .importFrom(file);
@@ -119,7 +126,8 @@ public final class BackupCommand {
   @Command(
       name = "export",
       description = {
-        "Save a database from the backup as a SQLite file. The fleet need not be up.",
+        "Save a database from the backup as a SQLite file.",
+        "With --at or --accept-older, the fleet need not be up.",
         "It needs room for the database's shard beside the file."
       })
   void export(
@@ -132,7 +140,7 @@ public final class BackupCommand {
     Path partial =
         Files.createTempFile(file.toAbsolutePath().getParent(), ".flotilla-export", null);
     partial.toFile().deleteOnExit();
-    DatabaseRestore.Restored restored = wanted.writeTo(partial, target, /* mayBeDown= */ true);
+    DatabaseRestore.Restored restored = wanted.writeTo(partial, target);
     Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
     target.print(
         ManagementClient.object()

@@ -9,6 +9,8 @@ import dev.flotilla.cli.remote.ManagementClient;
 import dev.flotilla.cli.remote.Target;
 import dev.flotilla.client.Reply;
 import dev.flotilla.protocol.BackupCalls;
+import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.raft.Position;
 import java.io.IOException;
 import java.time.Duration;
@@ -39,10 +41,10 @@ final class ConfirmedEnds {
     this.mayBeDown = mayBeDown;
   }
 
-  /** Of a fleet that must be up. */
-  static ConfirmedEnds askedOf(ManagementClient admin) {
+  /** Of a fleet that must be up, though with {@code mayBeDown} its shards need not. */
+  static ConfirmedEnds askedOf(ManagementClient admin, boolean mayBeDown) {
     ManagementClient call = admin.at("status");
-    return new ConfirmedEnds(call::get, call.get(), /* mayBeDown= */ false);
+    return new ConfirmedEnds(call::get, call.get(), mayBeDown);
   }
 
   /**
@@ -52,7 +54,7 @@ final class ConfirmedEnds {
    * @param mayBeDown the backup's end will do for a fleet or a shard that is down
    */
   static Present present(Backup backup, Target target, String adminToken, boolean mayBeDown) {
-    String absence = "The fleet does not answer, so this goes only as far as its backup does.";
+    String absence = "fleet does not answer";
     boolean isRefused = false;
     for (Target candidate : target.folderFirst()) {
       try {
@@ -65,19 +67,26 @@ final class ConfirmedEnds {
             || !Present.isOfAnotherFleet(backup, Instant.parse(claimed.asText()))) {
           return new Present(backup, new ConfirmedEnds(call::get, status, mayBeDown)::of);
         }
-        absence =
-            "The fleet that answers has another backup, so this goes only as far as this one does.";
+        absence = "fleet that answers has another backup";
       } catch (Reply.FailedException e) {
         isRefused |= e.reply().status() > Reply.NOT_SENT;
       } catch (IOException | IllegalArgumentException _) {
         // No edge of it answers.
       }
     }
-    if (isRefused || !mayBeDown) {
+    if (!mayBeDown) {
+      throw endUnknown("the " + (isRefused ? "fleet does not give its status" : absence));
+    }
+    if (isRefused) {
       return new Present(backup, _ -> Optional.empty());
     }
-    System.err.println(absence);
+    System.err.printf("The %s, so this goes only as far as the backup does.%n", absence);
     return new Present(backup, _ -> NOTHING);
+  }
+
+  private static Failure endUnknown(String cause) {
+    return Code.UNAVAILABLE.because(
+        cause + ", so the backup may lack confirmed writes; --accept-older takes what it has");
   }
 
   Optional<Position> of(int log) {
@@ -86,7 +95,10 @@ final class ConfirmedEnds {
     }
     for (long polls = PATIENCE.dividedBy(POLL); ofShard(log, status).isEmpty(); polls--) {
       if (polls == 0) {
-        return mayBeDown ? Optional.of(ofShardThatIsDown(log)) : Optional.empty();
+        if (!mayBeDown) {
+          throw endUnknown("shard " + log + " has no leader");
+        }
+        return Optional.of(ofShardThatIsDown(log));
       }
       Uninterruptibles.sleepUninterruptibly(POLL);
       status = fleet.get();

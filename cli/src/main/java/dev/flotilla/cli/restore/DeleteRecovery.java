@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.io.MoreFiles;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.OwedRecoveries;
 import dev.flotilla.backup.restore.Ancestor;
 import dev.flotilla.backup.restore.LastStates;
 import dev.flotilla.backup.restore.LateDeletes;
@@ -19,6 +20,7 @@ import dev.flotilla.cli.remote.ManagementClient;
 import dev.flotilla.cli.terminal.ProgressBar;
 import dev.flotilla.node.FleetFile;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import dev.flotilla.wire.raft.Position;
@@ -40,7 +42,8 @@ import java.util.stream.Stream;
 
 /**
  * The last step of a restore, which brings back the databases that were deleted in a {@link
- * LostSpan}. Its plan and its progress are in the fleet's folder, so a repeat finishes it.
+ * LostSpan}. The hosts note in the backup that it is owed: see {@link OwedRecoveries}. Its plan and
+ * its progress are in the fleet's folder, so a repeat finishes it.
  */
 public final class DeleteRecovery {
   private static final String PLAN = "recovering.json";
@@ -53,62 +56,81 @@ public final class DeleteRecovery {
 
   private final Path dir;
   private final ManagementClient admin;
+  private final boolean takesLess;
   private final List<JsonNode> recovered = new ArrayList<>();
   private final List<String> problems = new ArrayList<>();
 
-  DeleteRecovery(Path dir, ManagementClient admin) {
+  /** With {@code takesLess}, it does without what the backup has lost. */
+  DeleteRecovery(Path dir, ManagementClient admin, boolean takesLess) {
+    this.takesLess = takesLess;
     this.dir = dir;
     this.admin = admin;
   }
 
-  /** Plans it for a new fleet, along with what the lost one had yet to bring back. */
-  public static void planForFleet(FleetFile lost, Path lostDir, Path dir) throws IOException {
+  /**
+   * Plans it for a new fleet, which may have no backup for its hosts' notes, along with what the
+   * lost one had yet to bring back.
+   */
+  public static void planForFleet(FleetFile lost, Path lostDir, FleetFile heir, Path dir)
+      throws IOException {
+    Backup backup = lost.requireBackup().open(lost.id());
     add(dir, planIn(lostDir).spans());
-    add(dir, LostSpan.ofFleet(lost.requireBackup().open(lost.id())));
+    add(dir, LostSpan.of(backup.owedRecoveries().list(), lost.id()));
+    add(dir, LostSpan.ofFleet(backup, /* areNoted= */ heir.backup() != null));
   }
 
-  /** Plans it for shards that have no copy, before their restore. It gives the new spans. */
-  List<LostSpan> planFor(List<Integer> shards) {
+  /**
+   * Does all that is owed, and gives a report of each database that has come back.
+   *
+   * @param hasRestored this command has restored a shard of databases
+   * @param lostShards those that still have no copy
+   */
+  List<JsonNode> finish(boolean hasRestored, List<Integer> lostShards) throws IOException {
+    FleetFile fleet;
     try {
-      FleetFile fleet = fleet();
-      List<Backup> backups =
-          Stream.concat(
-                  Stream.ofNullable(fleet.backup()).map(it -> it.open(fleet.id())),
-                  ancestors(fleet).map(it -> it.backup().open(it.id())))
-              .toList();
-      return add(dir, LostSpan.ofShards(shards, backups, fleet.id()));
-    } catch (IOException | IllegalArgumentException | Failure e) {
-      // The hosts read the backup by themselves, and their shards matter more.
-      System.err.println(
-          "Databases that were deleted after the backup's end will stay in the backup, since this"
-              + " needs the fleet's folder and its backup: "
-              + e.getMessage());
+      fleet = fleet();
+    } catch (IOException | IllegalArgumentException e) {
+      if (hasRestored
+          || admin
+              .at("status")
+              .get()
+              .path("warnings")
+              .toString()
+              .contains(OwedRecoveries.WARNING)) {
+        throw unfinished("that needs the fleet's folder as --dir: " + e.getMessage());
+      }
       return List.of();
     }
-  }
-
-  /** For a restore that was refused. */
-  void cancel(List<LostSpan> spans) throws IOException {
-    if (!spans.isEmpty()) {
-      Plan plan = planIn(dir);
-      save(dir, plan, plan.spans().stream().filter(it -> !spans.contains(it)).toList());
+    Optional<OwedRecoveries> notes =
+        Optional.ofNullable(fleet.backup()).map(it -> it.open(fleet.id()).owedRecoveries());
+    try {
+      List<OwedRecoveries.Owed> owed = notes.map(OwedRecoveries::list).orElse(List.of());
+      add(dir, LostSpan.of(owed, fleet.id()));
+      recoverAll(fleet, lostShards);
+      notes.ifPresent(it -> it.remove(owed));
+    } catch (Failure failure) {
+      throw unfinished(failure.getMessage());
     }
+    Files.deleteIfExists(dir.resolve(PLAN));
+    return recovered;
   }
 
-  boolean isPlanned() throws IOException {
-    return !planIn(dir).spans().isEmpty();
+  private static IOException unfinished(String cause) {
+    return new IOException(
+        ("not all databases that were deleted after the backup's end are back (%s). Run `flotilla"
+                + " shard restore --accept-data-loss` again; with `--accept-older` it does without"
+                + " those that it cannot bring back")
+            .formatted(cause));
   }
 
-  /** Does what is planned, and gives a report of each database that has come back. */
-  List<JsonNode> finish() throws IOException {
+  private void recoverAll(FleetFile fleet, List<Integer> lostShards) throws IOException {
     Plan plan = planIn(dir);
-    FleetFile fleet = fleet();
     try (ProgressBar progress = new ProgressBar("Looking for databases that were just deleted")) {
       for (LostSpan span : plan.spans()) {
         try {
-          recover(span, fleet, plan.organization(), progress);
+          recover(span, fleet, plan.organization(), lostShards, progress);
         } catch (Failure failure) {
-          problems.add(failure.getMessage());
+          onProblem(failure.getMessage(), failure);
         }
       }
     }
@@ -119,20 +141,36 @@ public final class DeleteRecovery {
           recovered.size(), RecoveredCopies.LIFETIME, dir.resolve(REPORT));
     }
     if (!problems.isEmpty()) {
-      throw new IOException(
-          ("the shards are restored, but not all databases that were deleted after the backup's end"
-                  + " are back (%s problems; the first: %s). Run `flotilla shard restore"
-                  + " --accept-data-loss` again, or delete %s to do without them")
-              .formatted(problems.size(), problems.getFirst(), dir.resolve(PLAN)));
+      throw unfinished(
+          "%s problems; the first: %s".formatted(problems.size(), problems.getFirst()));
     }
-    Files.delete(dir.resolve(PLAN));
-    return recovered;
   }
 
-  private void recover(LostSpan span, FleetFile fleet, String organization, ProgressBar progress)
+  /** What may pass by itself is never given up. */
+  private synchronized void onProblem(String problem, Exception cause) {
+    boolean isLasting =
+        cause instanceof Failure failure
+            ? failure.code() != Code.UNAVAILABLE
+            : RecoveredCopies.isLasting(cause);
+    if (takesLess && isLasting) {
+      System.err.println("Not brought back: " + problem);
+    } else {
+      problems.add(problem);
+    }
+  }
+
+  private void recover(
+      LostSpan span,
+      FleetFile fleet,
+      String organization,
+      List<Integer> lostShards,
+      ProgressBar progress)
       throws IOException {
     Optional<Ancestor> lost = ancestors(fleet).filter(it -> it.id().equals(span.fleet())).findAny();
     Backup backup = lost.map(Ancestor::backup).orElseGet(fleet::requireBackup).open(span.fleet());
+    if (takesLess) {
+      backup = backup.searchingWhatAnswers();
+    }
     Set<String> done = reportedIds();
     List<Deleted> due =
         LateDeletes.in(
@@ -143,7 +181,11 @@ public final class DeleteRecovery {
     if (due.isEmpty()) {
       return;
     }
-    ConfirmedEnds live = ConfirmedEnds.askedOf(admin);
+    if (!lostShards.isEmpty()) {
+      throw Code.UNAVAILABLE.because(
+          "their copies may need any shard, and these have no copy yet: " + lostShards);
+    }
+    ConfirmedEnds live = ConfirmedEnds.askedOf(admin, takesLess);
     Present present =
         new Present(
             backup,
@@ -155,7 +197,8 @@ public final class DeleteRecovery {
     var copies = new RecoveredCopies(admin, organization, /* mayReturn= */ lost.isPresent());
     Path folder = Files.createTempDirectory("flotilla-recovery");
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
-      new LastStates(backup, present, folder, new Uploads(copies, threads, progress)).write(due);
+      new LastStates(backup, present, folder, takesLess, new Uploads(copies, threads, progress))
+          .write(due);
     } finally {
       MoreFiles.deleteRecursively(folder);
     }
@@ -194,10 +237,10 @@ public final class DeleteRecovery {
       onProblem(database, cause);
     }
 
-    private synchronized void onProblem(Deleted database, Exception cause) {
-      problems.add(
-          "%s/%s: %s"
-              .formatted(database.slug(), database.database().getName(), cause.getMessage()));
+    private void onProblem(Deleted database, Exception cause) {
+      DeleteRecovery.this.onProblem(
+          "%s/%s: %s".formatted(database.slug(), database.database().getName(), cause.getMessage()),
+          cause);
     }
 
     private synchronized void report(ObjectNode copy) throws IOException {
@@ -239,20 +282,15 @@ public final class DeleteRecovery {
         : new Plan("recovered-" + UUID.randomUUID().toString().substring(0, 8), List.of());
   }
 
-  /** Gives those of the spans that the plan did not cover. */
-  private static List<LostSpan> add(Path dir, List<LostSpan> spans) throws IOException {
+  private static void add(Path dir, List<LostSpan> spans) throws IOException {
     Plan plan = planIn(dir);
     List<LostSpan> added =
         spans.stream().filter(it -> plan.spans().stream().noneMatch(it::isWithin)).toList();
     if (!added.isEmpty()) {
-      save(dir, plan, Stream.concat(plan.spans().stream(), added.stream()).toList());
+      List<LostSpan> all = Stream.concat(plan.spans().stream(), added.stream()).toList();
+      PrivateFiles.write(
+          PrivateFiles.createFolder(dir).resolve(PLAN),
+          JSON.writeValueAsBytes(new Plan(plan.organization(), all)));
     }
-    return added;
-  }
-
-  private static void save(Path dir, Plan plan, List<LostSpan> spans) throws IOException {
-    PrivateFiles.write(
-        PrivateFiles.createFolder(dir).resolve(PLAN),
-        JSON.writeValueAsBytes(new Plan(plan.organization(), spans)));
   }
 }

@@ -267,12 +267,17 @@ final class RecoveredCopies {
         if (System.nanoTime() - endNanos > 0) {
           isOutOfPatience = true;
         }
-        if (LASTING.contains(statusOf(e)) || isOutOfPatience) {
+        if (isLasting(e) || isOutOfPatience) {
           throw e;
         }
         Uninterruptibles.sleepUninterruptibly(PAUSE);
       }
     }
+  }
+
+  /** Whether a repeat would be refused too. */
+  static boolean isLasting(Exception failure) {
+    return LASTING.contains(statusOf(failure));
   }
 
   private static int statusOf(Exception failure) {

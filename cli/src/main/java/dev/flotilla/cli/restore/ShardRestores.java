@@ -2,11 +2,11 @@ package dev.flotilla.cli.restore;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Joiner;
-import dev.flotilla.backup.restore.LostSpan;
 import dev.flotilla.cli.remote.ManagementClient;
 import dev.flotilla.cli.terminal.ProgressBar;
 import dev.flotilla.cli.terminal.Sizes;
 import dev.flotilla.client.Reply;
+import dev.flotilla.fleet.Shards;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +35,7 @@ public final class ShardRestores {
   private long progressNanos = System.nanoTime();
 
   public ShardRestores(ManagementClient admin, Path dir, boolean acceptOlder) {
-    this.recovery = new DeleteRecovery(dir, admin);
+    this.recovery = new DeleteRecovery(dir, admin, acceptOlder);
     this.acceptOlder = acceptOlder;
     this.admin = admin;
   }
@@ -43,9 +43,6 @@ public final class ShardRestores {
   /** Gives the last answer for each shard. One that fails is reported once the others are done. */
   public Collection<JsonNode> restore(List<Integer> shards)
       throws IOException, InterruptedException {
-    List<Integer> empty = withoutCopy(admin.at("status").get());
-    List<Integer> lost = shards.stream().filter(this::isOpen).filter(empty::contains).toList();
-    List<LostSpan> planned = lost.isEmpty() ? List.of() : recovery.planFor(lost);
     try (ProgressBar progress = new ProgressBar("Restoring")) {
       while (shards.stream().anyMatch(this::isOpen)) {
         shards.stream().filter(this::isOpen).forEach(shard -> step(shard, progress));
@@ -59,9 +56,6 @@ public final class ShardRestores {
         Thread.sleep(POLL);
       }
       if (!failed.isEmpty()) {
-        if (lost.stream().noneMatch(answers::containsKey)) {
-          recovery.cancel(planned);
-        }
         progress.say("These shards were not restored: " + Joiner.on(", ").join(failed.keySet()));
         throw failed.values().iterator().next();
       }
@@ -69,15 +63,16 @@ public final class ShardRestores {
     return restored.values();
   }
 
-  /**
-   * The last step, which waits for the run that restores the last shard. See {@link
-   * DeleteRecovery}.
-   */
+  /** The last step, which fails unless it has done all that is owed. See {@link DeleteRecovery}. */
   public List<JsonNode> recoverDeleted() throws IOException, InterruptedException {
-    // The copies may need any shard.
-    return recovery.isPlanned() && restored.keySet().containsAll(lostShards())
-        ? recovery.finish()
-        : List.of();
+    return recovery.finish(
+        restored.keySet().stream().anyMatch(it -> !Shards.isLedger(it)),
+        lostShards().stream().filter(it -> !restored.containsKey(it)).toList());
+  }
+
+  /** For a shard that an override has restored. */
+  public void onRestored(int shard, JsonNode answer) {
+    restored.put(shard, answer);
   }
 
   private boolean isOpen(int shard) {
@@ -114,6 +109,9 @@ public final class ShardRestores {
         progress.say(
             "Restored shard %s, whose last change was backed up at %s."
                 .formatted(shard, answer.path("as_of").asText()));
+        answer
+            .path("missing")
+            .forEach(it -> progress.say("Shard %s lacks data: %s.".formatted(shard, it.asText())));
       }
     } catch (Reply.FailedException e) {
       // A host keeps a failure until it is asked, so the first may be that of an earlier run.

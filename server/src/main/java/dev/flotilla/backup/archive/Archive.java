@@ -12,8 +12,10 @@ import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
@@ -31,7 +33,7 @@ import java.util.stream.Stream;
  * parts/POINT-NUMBER   Part: see SnapshotParts
  * drafts/POINT-BASE    nothing: that snapshot may name the parts of an earlier one
  * snapshots/POINT      Manifest
- * marks/POINT          nothing: the log was idle until the point's time
+ * marks/POINT          nothing: the log ended there at that time, which shows a lost last segment
  * pointers/POINT-HOST  nothing: the log goes on in that host's bundles: see BundledLog
  * forks/POINT          a term's id: a fleet was at this point, and lacked what the archive has
  * </pre>
@@ -147,14 +149,16 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
     return chain;
   }
 
-  /** The same from any snapshot, whose log may have yet to come up to a very new one. */
-  Chain latestFrom(Point snapshot, List<Point> elsewhere) {
-    Chain.Listing listing = listFrom(snapshot);
-    Chain chain = listing.from(snapshot).knowing(elsewhere);
-    if (!chain.isAboutToReach(listing.snapshots().getLast())) {
-      chain.checkIsLatest();
-    }
-    return chain;
+  /** Where the log ends, which a very new snapshot may be ahead of. Empty with no snapshot. */
+  public Optional<Point> endOfLog() {
+    return listFromNewest()
+        .fromNewest()
+        .map(newest ->
+            behind(newest)
+                .map(earlier -> listFrom(earlier.snapshot()).forReaderFrom(earlier.snapshot()))
+                .filter(earlier -> earlier.beyond() == null)
+                .orElse(newest)
+                .end());
   }
 
   /** A new snapshot may be ahead of the log. This is then the chain that must come up to it. */
@@ -223,21 +227,40 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
 
   /** At least the parts whose ranges of keys are wanted. */
   public Stream<Part> parts(Point snapshot, Predicate<IndexedPart> isWanted) {
-    return new SnapshotParts(this).read(snapshot, isWanted);
+    return parts(snapshot, isWanted, Archive::fail);
+  }
+
+  /** The same, without those that cannot be read. */
+  public Stream<Part> parts(
+      Point snapshot, Predicate<IndexedPart> isWanted, BiConsumer<IndexedPart, Failure> onDamage) {
+    return new SnapshotParts(this).read(snapshot, isWanted, onDamage);
   }
 
   /** Each entry that follows the chain's snapshot, once and in order. */
   public Stream<Logged> entries(Chain chain) {
+    return entries(chain, Archive::fail);
+  }
+
+  /** The same, up to the first segment that cannot be read. */
+  public Stream<Logged> entries(Chain chain, BiConsumer<Segment, Failure> onDamage) {
     List<Segment> segments = chain.segments();
     return IntStream.range(0, segments.size())
         .boxed()
         .gather(
             Gatherers.mapConcurrent(
                 READ_AHEAD,
-                i ->
-                    entries(
-                        segments.get(i), i == 0 ? chain.snapshot() : segments.get(i - 1).end())))
-        .flatMap(List::stream);
+                i -> {
+                  Point after = i == 0 ? chain.snapshot() : segments.get(i - 1).end();
+                  return Map.entry(
+                      segments.get(i), Attempt.of(() -> entries(segments.get(i), after)));
+                }))
+        .map(it -> it.getValue().orElseTell(damage -> onDamage.accept(it.getKey(), damage)))
+        .takeWhile(Optional::isPresent)
+        .flatMap(it -> it.orElseThrow().stream());
+  }
+
+  static void fail(Object damaged, Failure cause) {
+    throw cause;
   }
 
   private List<Logged> entries(Segment segment, Point after) {

@@ -27,7 +27,7 @@ public record ArchiveExpiry(Archive archive) {
             .toList()
             .reversed()
             .stream()
-            .filter(archive::isWhole)
+            .filter(it -> Boolean.TRUE.equals(Attempt.of(() -> archive.isWhole(it)).value()))
             .findFirst();
     kept.ifPresent(this::expireBefore);
     return kept;

@@ -8,10 +8,12 @@ import dev.flotilla.protocol.BackupCalls;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Release;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -26,11 +28,18 @@ public record Backup(
     Map<String, BlobStore> regions,
     String fleet,
     Duration retention,
-    IntSupplier level) {
+    IntSupplier level,
+    PlaceSearch search) {
   static final String CATALOG = "catalog";
 
   public Backup(BlobStore store, Map<String, BlobStore> regions, String fleet, Duration retention) {
-    this(store, regions, fleet, retention, () -> Release.FIRST_LEVEL);
+    this(
+        store,
+        regions,
+        fleet,
+        retention,
+        () -> Release.FIRST_LEVEL,
+        new PlaceSearch(regions.keySet()));
   }
 
   public Backup(BlobStore store, String fleet, Duration retention) {
@@ -38,24 +47,49 @@ public record Backup(
   }
 
   public Backup writtenAt(IntSupplier fleetsLevel) {
-    return new Backup(store, regions, fleet, retention, fleetsLevel);
+    return new Backup(store, regions, fleet, retention, fleetsLevel, search);
   }
 
   /** The same, for one long job that reads it. See {@link PatientStore}. */
   public Backup patient(Threads threads) {
+    return through(place -> PatientStore.forJob(place, threads, this::foldersNear));
+  }
+
+  /** The same, for a node's own work, which tells damage from an outage without waiting. */
+  public Backup prompt(Threads threads) {
+    return through(place -> PatientStore.forNode(place, threads, this::foldersNear));
+  }
+
+  private Backup through(UnaryOperator<BlobStore> reader) {
     return new Backup(
-        PatientStore.of(store, threads),
-        new TreeMap<>(Maps.transformValues(regions, it -> PatientStore.of(it, threads))),
+        reader.apply(store),
+        new TreeMap<>(Maps.transformValues(regions, reader::apply)),
         fleet,
         retention,
-        level);
+        level,
+        new PlaceSearch(search.regions()));
+  }
+
+  /** Marks come first, since they are tiny, and new enough to be in no cold storage. */
+  private List<String> foldersNear(String folder) {
+    String log = folder.substring(0, folder.lastIndexOf('/'));
+    return List.of(
+        log + Archive.MARKS, log + Archive.SNAPSHOTS, folder, catalog().root() + Archive.MARKS);
+  }
+
+  /** The same, for a reader that looks for shards with lost notes only in these regions' places. */
+  public Backup searching(Collection<String> some) {
+    List<String> named = some.stream().filter(regions::containsKey).toList();
+    return new Backup(store, regions, fleet, retention, level, new PlaceSearch(named));
   }
 
   /** See {@link BlobStore#warning}. */
   public List<String> warnings() {
-    return Stream.concat(Stream.of(store), regions.values().stream())
-        .flatMap(it -> it.warning().stream())
-        .toList();
+    return places().stream().flatMap(it -> it.warning().stream()).toList();
+  }
+
+  public List<BlobStore> places() {
+    return Stream.concat(Stream.of(store), regions.values().stream()).toList();
   }
 
   public Archive catalog() {
@@ -66,6 +100,20 @@ public record Backup(
   public boolean isInReach() {
     try {
       return catalog().isBegun();
+    } catch (Failure _) {
+      return false;
+    }
+  }
+
+  /** The same, for a reader that does without the places that do not answer now. */
+  public Backup searchingWhatAnswers() {
+    return searching(Maps.filterValues(regions, this::answers).keySet());
+  }
+
+  private boolean answers(BlobStore place) {
+    try {
+      var _ = place.has(fleet, "catalog");
+      return true;
     } catch (Failure _) {
       return false;
     }
@@ -89,6 +137,10 @@ public record Backup(
   /** The bundles in the place that a region uploads to. */
   public Bundles bundlesIn(String region) {
     return new Bundles(regions.getOrDefault(region, store), fleet, level);
+  }
+
+  public OwedRecoveries owedRecoveries() {
+    return new OwedRecoveries(store, fleet);
   }
 
   public ShardPlaces placesOf(int shard) {

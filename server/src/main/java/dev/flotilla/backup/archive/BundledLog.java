@@ -12,14 +12,18 @@ import java.util.List;
 import java.util.Locale;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The end of a shard's log that is only in {@link Bundles} so far. Each <i>section</i> of a bundle
- * is a segment or a mark, and counts while a <i>pointer</i> of the shard names the bundle's writer.
+ * is a segment or a mark. A <i>pointer</i> of the shard names the writer whose bundles a reader
+ * must look in. A leader leaves its own before it removes any other, so a shard with no pointer may
+ * have lost it, and a reader then looks in all bundles.
  *
  * <p>A section is <i>settled</i> by copying it to the archive's own folders, which anyone may do at
  * any time. That always comes before its bundle or its pointer is deleted, so a reader that reads
@@ -51,6 +55,9 @@ public record BundledLog(Archive archive) {
     }
   }
 
+  /** The last segment and the last mark that a settling has written. */
+  public record Settled(Optional<Segment> segment, Optional<Point> mark) {}
+
   /** With neither sections nor a failure, the bundle has gone. */
   private record Reading(String name, @Nullable List<Section> sections, @Nullable Failure damage) {}
 
@@ -75,13 +82,18 @@ public record BundledLog(Archive archive) {
     return name;
   }
 
+  public boolean has(String pointer) {
+    return archive.store().has(folder(), pointer);
+  }
+
   /** Only for a pointer whose sections are settled, and whose leader can add none that counts. */
   public void remove(List<String> pointers) {
     archive.store().delete(folder(), pointers);
   }
 
-  /** Joins the segments that follow each other. Gives the last mark, if it has written one. */
-  public Optional<Point> settle(List<Section> sections) {
+  /** Joins the segments that follow each other. */
+  public Settled settle(List<Section> sections) {
+    Optional<Segment> segment = Optional.empty();
     Optional<Point> mark = Optional.empty();
     Section.Builder run = null;
     for (int i = 0; i < sections.size(); i++) {
@@ -97,7 +109,7 @@ public record BundledLog(Archive archive) {
         continue;
       }
       if (run != null) {
-        put(run.build());
+        segment = Optional.of(put(run.build()));
         run = null;
       }
       if (!section.hasEntries()) {
@@ -105,43 +117,58 @@ public record BundledLog(Archive archive) {
         mark = Optional.of(endOf(section));
       }
     }
-    return mark;
+    return new Settled(segment, mark);
   }
 
-  private void put(Section run) {
+  private Segment put(Section run) {
     Entries entries = run.getEntries();
-    archive.put(
-        new Segment(run.getPrevious(), endOf(run), entries.getSerializedSize(), run.getPrevious()),
-        entries.getTermId(),
-        entries.getEntriesList());
+    Segment segment =
+        new Segment(run.getPrevious(), endOf(run), entries.getSerializedSize(), run.getPrevious());
+    archive.put(segment, entries.getTermId(), entries.getEntriesList());
+    return segment;
   }
 
   Found find() {
     List<String> pointers = pointers();
     Found found = new Found(pointers, new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
-    for (long writer : writersOf(pointers)) {
+    for (long writer : writersToRead(pointers)) {
+      // The terms in which this writer is known to have led the shard.
+      Set<Long> terms = new TreeSet<>();
+      pointers.stream()
+          .filter(it -> writerOf(it) == writer)
+          .forEach(it -> terms.add(Point.parse(it).term()));
+      List<Failure> damage = new ArrayList<>();
       boolean isEndInDoubt = false;
       for (Reading bundle : readAllOf(writer)) {
         if (bundle.damage() != null) {
-          found.damage().add(bundle.damage());
+          damage.add(bundle.damage());
           isEndInDoubt = true;
         } else if (bundle.sections() != null && !bundle.sections().isEmpty()) {
           found.sections().addAll(bundle.sections());
+          terms.add(bundle.sections().getLast().getEnd().getTerm());
           isEndInDoubt = false;
         }
       }
+      if (!terms.isEmpty()) {
+        found.damage().addAll(damage);
+      }
       if (isEndInDoubt) {
-        pointers.stream()
-            .filter(it -> writerOf(it) == writer)
-            .map(it -> new Point(Point.position(Point.parse(it).term(), Long.MAX_VALUE), 0))
-            .forEach(found.beyond()::add);
+        terms.forEach(it -> found.beyond().add(new Point(Point.position(it, Long.MAX_VALUE), 0)));
       }
     }
     return found;
   }
 
-  boolean pointsTo(long writer) {
-    return writersOf(pointers()).contains(writer);
+  /** Whether a reader looks in this writer's bundles. */
+  boolean counts(long writer) {
+    return writersToRead(pointers()).contains(writer);
+  }
+
+  /** Sections are of no use to an archive with no snapshot. */
+  private List<Long> writersToRead(List<String> pointers) {
+    return pointers.isEmpty() && !isCatalog() && !archive.snapshots().isEmpty()
+        ? bundles().writers()
+        : writersOf(pointers);
   }
 
   Stream<BlobStore.Listed> listBundles() {
@@ -183,8 +210,12 @@ public record BundledLog(Archive archive) {
   }
 
   /** The catalog is one log, and has no bundles. */
+  private boolean isCatalog() {
+    return log().equals(Backup.CATALOG);
+  }
+
   private List<String> pointers() {
-    return log().equals(Backup.CATALOG)
+    return isCatalog()
         ? List.of()
         : archive.store().list(folder(), "").map(BlobStore.Listed::name).toList();
   }

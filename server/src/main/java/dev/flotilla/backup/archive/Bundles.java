@@ -1,12 +1,13 @@
 package dev.flotilla.backup.archive;
 
+import static java.util.stream.Collectors.toSet;
+
 import dev.flotilla.backup.blob.BlobStore;
-import dev.flotilla.runtime.Failure;
-import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.Bundle;
 import dev.flotilla.wire.backup.Section;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -34,32 +35,39 @@ public record Bundles(BlobStore place, String fleet, IntSupplier level) {
   /**
    * Deletes the bundles that were written before a time, as a host that has crashed leaves them.
    * Whatever in them counts is first copied to its own log, so a wrong time does no harm.
+   *
+   * @param damagedBeforeMillis the same for one that cannot be read, and may yet come back
    */
-  public void sweep(long beforeMillis) {
+  public void sweep(long beforeMillis, long damagedBeforeMillis) {
     for (BlobStore.Listed object : place.list(folder(), "").toList()) {
       if (object.writtenMillis() < beforeMillis) {
-        sweep(object.name());
+        Bundle bundle = Attempt.of(() -> read(object.name())).value();
+        if (bundle != null) {
+          settle(Point.numberIn(object.name(), 0), bundle);
+        }
+        if (bundle != null || object.writtenMillis() < damagedBeforeMillis) {
+          place.delete(folder(), List.of(object.name()));
+        }
       }
     }
   }
 
-  private void sweep(String name) {
-    try {
-      long writer = Point.numberIn(name, 0);
-      for (Section section : read(name).getSectionsList()) {
-        String root = fleet + "/" + section.getLog();
-        BundledLog log = new BundledLog(new Archive(place, root, section.getLog(), level));
-        if (log.pointsTo(writer)) {
-          var _ = log.settle(List.of(section));
-        }
-      }
-    } catch (Failure failure) {
-      // Another host has swept it, or it is damaged and of no use.
-      if (failure.code() == Code.UNAVAILABLE) {
-        throw failure;
+  private void settle(long writer, Bundle bundle) {
+    for (Section section : bundle.getSectionsList()) {
+      String root = fleet + "/" + section.getLog();
+      BundledLog log = new BundledLog(new Archive(place, root, section.getLog(), level));
+      if (log.counts(writer)) {
+        var _ = log.settle(List.of(section));
       }
     }
-    place.delete(folder(), List.of(name));
+  }
+
+  public Set<Long> numbersOf(long writer) {
+    return listOf(writer).map(it -> Point.numberIn(it.name(), 1)).collect(toSet());
+  }
+
+  List<Long> writers() {
+    return place.list(folder(), "").map(it -> Point.numberIn(it.name(), 0)).distinct().toList();
   }
 
   /** Oldest first. */

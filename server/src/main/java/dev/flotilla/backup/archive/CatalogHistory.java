@@ -112,7 +112,7 @@ public record CatalogHistory(Archive archive) {
             .filter(it -> it.timeMillis() <= atMillis || it.equals(snapshots.getFirst()))
             .toList();
     Chain.Listing listing = archive.listFrom(earlier.getLast());
-    Chain newest = listing.from(earlier.getFirst()).until(atMillis);
+    Chain newest = listing.forReaderFrom(earlier.getFirst()).until(atMillis);
     if (atMillis == Long.MAX_VALUE) {
       newest.checkIsLatest();
     }
@@ -122,8 +122,8 @@ public record CatalogHistory(Archive archive) {
     List<Chain> cutShort = new ArrayList<>();
     Point later = null;
     for (Point snapshot : earlier) {
-      Chain chain = listing.from(snapshot);
-      if (later != null && later.isAfter(chain.end().position())) {
+      Chain chain = listing.forReaderFrom(snapshot);
+      if (later != null && later.isAfter(chain.end().position()) && chain.beyond() != null) {
         cutShort.add(chain);
       }
       entries(later == null ? newest : chain.until(later.timeMillis()))

@@ -1,5 +1,7 @@
 package dev.flotilla.backup.archive;
 
+import static java.util.stream.Collectors.joining;
+
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param beyond the first point in the archive that it does not reach
  * @param isMarked false for an archive of the first release, which does not say for how long a log
  *     stayed idle after its last segment
+ * @param damage the objects that are known to be unreadable, and may be the cause of a gap
  */
 public record Chain(
     Archive archive,
@@ -26,7 +29,8 @@ public record Chain(
     List<Segment> segments,
     long completeMillis,
     @Nullable Point beyond,
-    boolean isMarked) {
+    boolean isMarked,
+    List<Failure> damage) {
 
   /** The promise: how far a backup may be behind. */
   public static final Duration MAX_LAG = Duration.ofSeconds(10);
@@ -46,6 +50,29 @@ public record Chain(
     /** Empty if there is no snapshot. */
     public Optional<Chain> fromNewest() {
       return snapshots.isEmpty() ? Optional.empty() : Optional.of(from(snapshots.getLast()));
+    }
+
+    /**
+     * The same as {@link #from}, but a newest snapshot that the log has yet to come up to is no
+     * gap.
+     */
+    public Chain forReaderFrom(Point snapshot) {
+      Chain chain = from(snapshot);
+      if (!chain.isAboutToReach(snapshots.getLast())) {
+        return chain;
+      }
+      List<Point> earlier = snapshots.subList(0, snapshots.size() - 1);
+      Chain without = new Listing(archive, marks, earlier, log, bundled).from(snapshot);
+      return without.beyond() == null ? without : chain;
+    }
+
+    /** The time of the last mark that a chain reaches, or 0. */
+    public long markedMillis(Chain chain) {
+      return marks.stream()
+          .filter(it -> !it.isAfter(chain.end().position()))
+          .max(Point.BY_NAME)
+          .map(it -> Math.min(it.timeMillis(), chain.completeMillis()))
+          .orElse(0L);
     }
 
     public Chain from(Point snapshot) {
@@ -76,7 +103,8 @@ public record Chain(
               .filter(it -> it.isAfter(end))
               .min(Comparator.comparing(Point::name))
               .orElse(null),
-          !marks.isEmpty());
+          !marks.isEmpty(),
+          bundled.damage());
     }
   }
 
@@ -108,7 +136,14 @@ public record Chain(
       }
     }
     return new Chain(
-        archive, snapshot, segments.subList(0, count), completeMillis, beyond, isMarked);
+        archive, snapshot, segments.subList(0, count), completeMillis, beyond, isMarked, damage);
+  }
+
+  /** The same, up to a segment that cannot be read. */
+  public Chain endingBefore(Segment unreadable, Failure cause) {
+    List<Segment> kept = segments.subList(0, segments.indexOf(unreadable));
+    long millis = (kept.isEmpty() ? snapshot : kept.getLast().end()).timeMillis();
+    return new Chain(archive, snapshot, kept, millis, unreadable.end(), isMarked, List.of(cause));
   }
 
   /** The same, of a log that has also been at points of which this archive knows nothing. */
@@ -118,7 +153,7 @@ public record Chain(
             .filter(it -> it.isAfter(end().position()))
             .min(Comparator.comparing(Point::name))
             .orElse(null);
-    return new Chain(archive, snapshot, segments, completeMillis, first, isMarked);
+    return new Chain(archive, snapshot, segments, completeMillis, first, isMarked, damage);
   }
 
   /** Whether all that lies beyond is a snapshot so new that the log has yet to come up to it. */
@@ -136,7 +171,7 @@ public record Chain(
     String lack = beyond == null ? "reaches only to" : "has a gap after";
     return Optional.of(
         Code.NOT_FOUND.because(
-            "the backup of %s %s %s".formatted(archive.title(), lack, completeAsOf())));
+            "the backup of %s %s %s%s".formatted(archive.title(), lack, completeAsOf(), causes())));
   }
 
   public void checkReaches(long timeMillis) {
@@ -147,16 +182,29 @@ public record Chain(
   }
 
   /** Refuses unless it leads to the last state that the archive knows of. */
-  void checkIsLatest() {
-    if (beyond != null) {
-      throw Code.CONFLICT.because(
-          ("the backup of %s has a gap after %s, and no snapshot leads on to the rest, which is"
-                  + " the objects in %s whose names sort from %s on, and its pointers")
-              .formatted(
-                  archive.title(),
-                  completeAsOf(),
-                  archive.root(),
-                  Point.nameOf(beyond.position())));
-    }
+  public void checkIsLatest() {
+    gap()
+        .ifPresent(failure -> {
+          throw failure;
+        });
+  }
+
+  /** Why it does not lead to that state. */
+  public Optional<Failure> gap() {
+    return Optional.ofNullable(beyond)
+        .map(rest ->
+            Code.CONFLICT.because(
+                ("the backup of %s has a gap after %s, and no snapshot leads on to the rest, which"
+                        + " is the objects in %s whose names sort from %s on%s")
+                    .formatted(
+                        archive.title(),
+                        completeAsOf(),
+                        archive.root(),
+                        Point.nameOf(rest.position()),
+                        causes())));
+  }
+
+  private String causes() {
+    return damage.stream().map(it -> "; " + it.getMessage()).collect(joining());
   }
 }

@@ -14,12 +14,23 @@ public record PlacedSnapshot(Archive archive, Point point, List<Point> noted) {
     return archive.manifest(point).getFeedCursor();
   }
 
+  /** The earlier snapshots in the same place, the latest first. */
+  public List<PlacedSnapshot> earlier() {
+    return archive.snapshots().stream()
+        .takeWhile(it -> !it.equals(point))
+        .map(it -> new PlacedSnapshot(archive, it, noted))
+        .toList()
+        .reversed();
+  }
+
   public Chain chain() {
-    return archive.chainFrom(point).knowing(noted);
+    return archive.listFrom(point).forReaderFrom(point).knowing(noted);
   }
 
   /** The chain to the shard's last state. It refuses if that cannot be reached. */
   public Chain latest() {
-    return archive.latestFrom(point, noted);
+    Chain chain = chain();
+    chain.checkIsLatest();
+    return chain;
   }
 }

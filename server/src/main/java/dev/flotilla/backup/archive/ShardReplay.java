@@ -5,15 +5,19 @@ import dev.flotilla.host.state.ShardState;
 import dev.flotilla.pages.CommitEntry;
 import dev.flotilla.pages.Volumes;
 import dev.flotilla.raft.recovery.Restoration;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Records;
 import dev.flotilla.storage.rocks.ScratchStore;
 import dev.flotilla.wire.backup.IndexedPart;
+import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.host.DataCommand;
 import dev.flotilla.wire.shard.Command;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** A data shard's state that takes logged commands away from any node, as a follower would. */
 public final class ShardReplay implements ShardState.Listener {
@@ -32,27 +36,27 @@ public final class ShardReplay implements ShardState.Listener {
 
   /** Loads the chain's snapshot into an empty store. */
   public static ShardReplay fromSnapshotOf(Chain chain, ScratchStore store, int shard) {
-    return load(chain, store, shard, _ -> true);
+    return fromSnapshotOf(chain, store, shard, Archive::fail);
+  }
+
+  /** The same, without the parts that cannot be read. */
+  public static ShardReplay fromSnapshotOf(
+      Chain chain, ScratchStore store, int shard, BiConsumer<IndexedPart, Failure> onDamage) {
+    return load(chain.archive().parts(chain.snapshot(), _ -> true, onDamage), store, shard);
   }
 
   /** The same, for reading the pages of only one family. Applying an entry reads no page. */
   public static ShardReplay forFamily(Chain chain, ScratchStore store, int shard, long family) {
-    return load(
-        chain,
-        store,
-        shard,
+    Predicate<IndexedPart> isWanted =
         part ->
             !Volumes.areOthersPages(
-                part.getFirstKey().toByteArray(), part.getLastKey().toByteArray(), family));
+                part.getFirstKey().toByteArray(), part.getLastKey().toByteArray(), family);
+    return load(chain.archive().parts(chain.snapshot(), isWanted), store, shard);
   }
 
-  private static ShardReplay load(
-      Chain chain, ScratchStore store, int shard, Predicate<IndexedPart> isWanted) {
-    chain
-        .archive()
-        .parts(chain.snapshot(), isWanted)
-        .forEachOrdered(
-            part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
+  private static ShardReplay load(Stream<Part> parts, ScratchStore store, int shard) {
+    parts.forEachOrdered(
+        part -> store.write(Restoration.batchOf(part.getKeysList(), part.getValuesList())));
     return new ShardReplay(store, shard);
   }
 

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -88,13 +89,16 @@ public record SnapshotParts(Archive archive) {
   }
 
   /** In order. A part with no range of keys in the manifest is always among them. */
-  Stream<Part> read(Point snapshot, Predicate<IndexedPart> isWanted) {
+  Stream<Part> read(
+      Point snapshot, Predicate<IndexedPart> isWanted, BiConsumer<IndexedPart, Failure> onDamage) {
     List<IndexedPart> index = indexOf(snapshot);
     int atOnce =
         index.stream().anyMatch(it -> it.getFirstKey().isEmpty()) ? READ_AHEAD : INDEXED_READ_AHEAD;
     return index.stream()
         .filter(part -> part.getFirstKey().isEmpty() || isWanted.test(part))
-        .gather(Gatherers.mapConcurrent(atOnce, this::read));
+        .gather(Gatherers.mapConcurrent(atOnce, it -> Map.entry(it, Attempt.of(() -> read(it)))))
+        .flatMap(it ->
+            it.getValue().orElseTell(damage -> onDamage.accept(it.getKey(), damage)).stream());
   }
 
   public Part read(IndexedPart named) {

@@ -1,5 +1,6 @@
 package dev.flotilla.backup.archive;
 
+import com.google.common.collect.Sets;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.IndexedPart;
@@ -54,6 +55,7 @@ public final class Verifier {
   private final List<String> gaps = new ArrayList<>();
   private final List<String> faults = new ArrayList<>();
   private final Set<List<Record>> sound = new HashSet<>();
+  private final Set<List<Record>> damaged = new HashSet<>();
   private @Nullable String lastChange;
   private long objects;
   private long bytes;
@@ -99,6 +101,7 @@ public final class Verifier {
       }
       faults.retainAll(earlierFaults);
       gaps.clear();
+      damaged.clear();
     }
   }
 
@@ -125,16 +128,8 @@ public final class Verifier {
   private Chain.Listing listAndRead(PlacedSnapshot oldest) {
     Archive place = oldest.archive();
     Chain.Listing listing = place.listFrom(oldest.point());
-    listing
-        .snapshots()
-        .forEach(snapshot -> checkOnce(place, snapshot, () -> read(place, snapshot)));
-    listing
-        .bundled()
-        .damage()
-        .forEach(damage ->
-            check(() -> {
-              throw damage;
-            }));
+    listing.snapshots().forEach(snapshot -> check(() -> read(place, snapshot)));
+    listing.bundled().damage().forEach(this::onFault);
     listing.log().forEach(segment -> checkOnce(place, segment, () -> read(place, segment)));
     return listing;
   }
@@ -174,22 +169,32 @@ public final class Verifier {
     }
   }
 
+  /** Snapshots share parts, and each is read once. Every damaged one is named. */
   private void read(Archive place, Point snapshot) {
-    // Snapshots share parts, and each is read once.
     Set<List<Record>> read = new HashSet<>();
+    if (sound.contains(List.of(place, snapshot))) {
+      return;
+    }
     place
         .parts(
             snapshot,
             part -> {
               List<Record> named = List.of(place, new Named(part));
-              return !sound.contains(named) && read.add(named);
+              return !sound.contains(named) && !damaged.contains(named) && read.add(named);
+            },
+            (part, damage) -> {
+              damaged.add(List.of(place, new Named(part)));
+              onFault(damage);
             })
         .forEachOrdered(part -> {
           objects++;
           bytes += part.getSerializedSize();
         });
-    sound.addAll(read);
+    sound.addAll(Sets.difference(read, damaged));
     objects++;
+    if (damaged.isEmpty()) {
+      sound.add(List.of(place, snapshot));
+    }
   }
 
   private void read(Archive place, Segment segment) {
@@ -206,9 +211,13 @@ public final class Verifier {
       if (failure.code() == Code.UNAVAILABLE) {
         throw failure;
       }
-      if (!faults.contains(failure.getMessage())) {
-        faults.add(failure.getMessage());
-      }
+      onFault(failure);
+    }
+  }
+
+  private void onFault(Failure failure) {
+    if (!faults.contains(failure.getMessage())) {
+      faults.add(failure.getMessage());
     }
   }
 }

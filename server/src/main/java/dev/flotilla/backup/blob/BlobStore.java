@@ -38,6 +38,12 @@ public interface BlobStore {
   /** An object that does not exist is passed over. */
   void delete(String folder, List<String> names);
 
+  /**
+   * Deletes what the store keeps in and below a folder that no listing shows, if that was written
+   * before a time: the drafts of puts that were cut short, and the versions of deleted objects.
+   */
+  default void purge(String folder, long beforeMillis) {}
+
   /** A bucket bills each request, and refuses some for a while. */
   default boolean isBucket() {
     return false;

@@ -5,9 +5,12 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.FileChecks;
 import dev.flotilla.storage.PrivateFiles;
 import java.io.IOException;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -67,6 +70,36 @@ public record FolderStore(Path root, @Nullable MountPoint mountPoint) implements
   public void delete(String folder, List<String> names) {
     for (String name : names) {
       in(folder, path -> Files.deleteIfExists(path.resolve(name)));
+    }
+  }
+
+  /** A put whose draft goes only fails. */
+  @Override
+  public void purge(String folder, long beforeMillis) {
+    var _ = in(folder, path -> Files.walkFileTree(path, new DraftPurge(beforeMillis)));
+  }
+
+  private static final class DraftPurge extends SimpleFileVisitor<Path> {
+    private final long beforeMillis;
+
+    DraftPurge(long beforeMillis) {
+      this.beforeMillis = beforeMillis;
+    }
+
+    @Override
+    public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+      if (file.getFileName().toString().startsWith(PrivateFiles.DRAFT)
+          && attributes.lastModifiedTime().toMillis() < beforeMillis) {
+        Files.deleteIfExists(file);
+      }
+      return FileVisitResult.CONTINUE;
+    }
+
+    @Override
+    public FileVisitResult visitFileFailed(Path file, IOException cause) throws IOException {
+      return cause instanceof NoSuchFileException
+          ? FileVisitResult.CONTINUE
+          : super.visitFileFailed(file, cause);
     }
   }
 

@@ -9,16 +9,19 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.util.concurrent.UncheckedExecutionException;
+import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -42,6 +45,7 @@ import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.DeleteMarkerEntry;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
@@ -75,6 +79,9 @@ public final class S3Store implements BlobStore {
 
   /** Why the last versions could not be deleted, or empty. */
   private volatile String versionsProblem = "";
+
+  /** Why the last purge may have left versions, or empty. */
+  private volatile String purgeProblem = "";
 
   public S3Store(S3Bucket settings) {
     this(settings, bytes -> SILENCE.plusMillis(bytes / SLOWEST_BYTES_PER_MILLI));
@@ -286,6 +293,57 @@ public final class S3Store implements BlobStore {
         });
   }
 
+  /**
+   * Versions stay behind a delete that was cut short, or made without the right to them. A bucket
+   * that has shown no sign of versions may well refuse to list them, which is then no problem.
+   */
+  @Override
+  public void purge(String folder, long beforeMillis) {
+    String path = key(folder, "");
+    try {
+      var _ = call(path, () -> purgeVersions(path, Instant.ofEpochMilli(beforeMillis)));
+      purgeProblem = "";
+    } catch (Failure failure) {
+      purgeProblem = keepsVersions ? failure.getMessage() : "";
+      throw failure;
+    }
+  }
+
+  /** A key's versions may go on in the next page, and its markers must outlast them. */
+  private boolean purgeVersions(String path, Instant before) {
+    List<DeleteMarkerEntry> markers = new ArrayList<>();
+    for (ListObjectVersionsResponse page :
+        client.listObjectVersionsPaginator(list -> list.bucket(bucket).prefix(path))) {
+      List<ObjectVersion> hidden =
+          page.versions().stream().filter(it -> Boolean.FALSE.equals(it.isLatest())).toList();
+      if (!hidden.isEmpty() || !page.deleteMarkers().isEmpty()) {
+        keepsVersions = true;
+      }
+      deleteAll(
+          hidden.stream()
+              .filter(it -> it.lastModified().isBefore(before))
+              .map(it -> Map.entry(it.key(), it.versionId())));
+      page.deleteMarkers().stream()
+          .filter(it -> it.lastModified().isBefore(before))
+          .forEach(markers::add);
+      String goesOn = Boolean.TRUE.equals(page.isTruncated()) ? page.nextKeyMarker() : "";
+      deleteAll(
+          markers.stream()
+              .filter(it -> !it.key().equals(goesOn))
+              .map(it -> Map.entry(it.key(), it.versionId())));
+      markers.removeIf(it -> !it.key().equals(goesOn));
+    }
+    return true;
+  }
+
+  /** Takes pairs of a key and a version. */
+  private void deleteAll(Stream<Map.Entry<String, String>> versions) {
+    versions
+        .gather(
+            Gatherers.mapConcurrent(DELETES_AT_ONCE, it -> deleteOne(it.getKey(), it.getValue())))
+        .forEach(_ -> {});
+  }
+
   /** Whether it was a marker that came or went. Some stores give 404 for an absent object. */
   private boolean deleteOne(String key, @Nullable String version) {
     try {
@@ -306,8 +364,9 @@ public final class S3Store implements BlobStore {
 
   @Override
   public Optional<String> warning() {
-    return Optional.of(versionsProblem)
+    return Stream.of(versionsProblem, purgeProblem)
         .filter(problem -> !problem.isEmpty())
+        .findFirst()
         .map(problem ->
             ("the backup bucket %s keeps the versions of deleted objects, and with them deleted"
                     + " data; let the keys list and delete versions: %s")

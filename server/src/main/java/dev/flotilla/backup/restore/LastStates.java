@@ -8,14 +8,17 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.CatalogHistory.Stay;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.PlacedSnapshot;
+import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.ShardReplay;
 import dev.flotilla.backup.restore.LateDeletes.Deleted;
 import dev.flotilla.catalog.Changes;
 import dev.flotilla.pages.DamagedPageException;
+import dev.flotilla.pages.PageReader;
 import dev.flotilla.raft.recovery.Restoration;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.storage.rocks.ScratchStore;
+import dev.flotilla.wire.backup.IndexedPart;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Route;
 import dev.flotilla.wire.pages.Revision;
@@ -55,11 +58,20 @@ public final class LastStates {
   private final Backup backup;
   private final Present present;
   private final Path folder;
+  private final boolean takesLess;
   private final Listener listener;
   private final List<Search> due = new ArrayList<>();
 
-  /** The folder needs room for the largest shard, and for the files. */
-  public LastStates(Backup backup, Present present, Path folder, Listener listener) {
+  /** Of the snapshot that is being replayed. */
+  private PageHoles holes = new PageHoles(0);
+
+  /**
+   * @param folder it needs room for the largest shard, and for the files
+   * @param takesLess the state before a gap in a shard's backup will do
+   */
+  public LastStates(
+      Backup backup, Present present, Path folder, boolean takesLess, Listener listener) {
+    this.takesLess = takesLess;
     this.backup = backup;
     this.present = present;
     this.folder = folder;
@@ -100,17 +112,36 @@ public final class LastStates {
     }
     try (ScratchStore store = ScratchStore.in(folder)) {
       Chain chain = snapshot.chain();
-      ShardReplay replay = ShardReplay.fromSnapshotOf(chain, store, shard);
+      holes = new PageHoles(shard);
+      ShardReplay replay = ShardReplay.fromSnapshotOf(chain, store, shard, this::onDamagedPart);
+      List<Chain> ends = new ArrayList<>(List.of(chain));
       chain
           .archive()
-          .entries(chain)
+          .entries(chain, (segment, cause) -> ends.add(chain.endingBefore(segment, cause)))
           .takeWhile(_ -> !shown.isEmpty())
           .forEachOrdered(entry -> apply(entry, replay, shown, open));
+      if (!shown.isEmpty()) {
+        checkEndsItsEra(ends.getLast());
+      }
       shown.values().forEach(search -> settle(search, replay, open));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     return open.isEmpty();
+  }
+
+  private void onDamagedPart(IndexedPart part, Failure cause) {
+    if (!holes.tryAdd(part, cause)) {
+      throw cause;
+    }
+  }
+
+  /** What follows a restore is no part of the history that it has ended. */
+  private void checkEndsItsEra(Chain chain) {
+    Point beyond = chain.beyond();
+    if (!takesLess && beyond != null && beyond.era() == chain.end().era()) {
+      chain.checkIsLatest();
+    }
   }
 
   private void apply(
@@ -131,14 +162,22 @@ public final class LastStates {
     replay.apply(logged.index(), command);
   }
 
-  /** A shard that had lost the database leaves it open, since an earlier era may have it. */
+  /**
+   * A shard that had lost the database leaves it open, since an earlier era may have it. So does
+   * one that has come past the database's arrival, and so has deleted it since.
+   */
   private void settle(Search search, ShardReplay replay, Map<Route, Search> open) {
     Route route = search.stay().route();
     Optional<Volume> volume = replay.state.records.find(route).map(it -> it.getVolume());
     if (volume.isPresent()) {
       write(search.database(), route, volume.get(), replay);
       open.remove(route);
-    } else if (replay.state.records.get(route.getSequence()).filter(it -> it.getLost()).isEmpty()) {
+    } else if (replay
+        .state
+        .records
+        .get(route.getSequence())
+        .map(it -> !it.getLost())
+        .orElse(replay.cursor() < route.getSequence())) {
       lookEarlier(search);
       open.remove(route);
     }
@@ -149,9 +188,15 @@ public final class LastStates {
     if (head.getPageCount() == 0) {
       return;
     }
+    PageReader pages = replay.state.volumes.reader(route.getSequence(), volume);
+    Optional<Failure> hole = holes.in(pages.family());
+    if (hole.isPresent()) {
+      listener.onUnreadable(database, hole.get());
+      return;
+    }
     try {
       Path file = Files.createTempFile(folder, "deleted", ".db");
-      RevisionFile.write(replay.state.volumes.reader(route.getSequence(), volume), head, file);
+      RevisionFile.write(pages, head, file);
       listener.onFile(database, file, Instant.ofEpochMilli(head.getTimeMillis()));
     } catch (DamagedPageException e) {
       listener.onUnreadable(database, Code.CONFLICT.because(String.valueOf(e.getMessage())));

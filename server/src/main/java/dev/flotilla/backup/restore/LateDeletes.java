@@ -6,6 +6,7 @@ import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.catalog.Changes;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -13,14 +14,19 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
-/** Finds in the catalog's backup the databases that were deleted during a {@link LostSpan}. */
+/**
+ * Finds in the catalog's backup the databases that were deleted during a {@link LostSpan}. The
+ * delete of an organization counts for all of its databases, however much later each of them goes.
+ */
 public final class LateDeletes {
   /** The catalog and the shards are dated by different hosts' clocks. */
   private static final Duration MARGIN = Duration.ofSeconds(2);
@@ -52,6 +58,12 @@ public final class LateDeletes {
   /** By the ids of the databases. */
   private final Map<String, List<Entry>> moves = new HashMap<>();
 
+  /** The accounts that were closed within the span. */
+  private final Set<Long> closed = new HashSet<>();
+
+  /** By id, the last entry of each database of those accounts that has not been deleted yet. */
+  private final Map<String, Entry> doomed = new LinkedHashMap<>();
+
   private final Map<String, Deleted> found = new LinkedHashMap<>();
 
   private LateDeletes(long after, long through) {
@@ -72,19 +84,31 @@ public final class LateDeletes {
         new LateDeletes(
             lastEntryBy(fromMillis, listing),
             Math.min(lastEntry, firstEndAfter(span.untilMillis(), listing)));
+    read(listing, first, search.through, search::note);
+    if (!search.closed.isEmpty()) {
+      read(listing, first, lastEntry, search::noteOfClosed);
+      search.doomed.values().forEach(search::onDeleted);
+    }
+    return List.copyOf(search.found.values());
+  }
+
+  private static void read(Chain.Listing listing, Point first, long through, Consumer<Entry> sink) {
+    List<Point> snapshots = listing.snapshots();
     long reached = -1;
     for (Point snapshot : snapshots.subList(snapshots.indexOf(first), snapshots.size())) {
       // A later snapshot is needed only to get past a gap.
-      if (reached < Math.min(snapshot.index(), search.through)) {
+      if (reached < Math.min(snapshot.index(), through)) {
         Chain chain = listing.from(snapshot);
-        new CatalogHistory(catalog)
+        new CatalogHistory(listing.archive())
             .entries(chain)
-            .takeWhile(it -> it.getSequence() <= search.through)
-            .forEachOrdered(search::note);
+            .takeWhile(it -> it.getSequence() <= through)
+            .forEachOrdered(sink);
         reached = chain.end().index();
       }
     }
-    return List.copyOf(search.found.values());
+    if (reached < through) {
+      listing.from(snapshots.getLast()).checkIsLatest();
+    }
   }
 
   /**
@@ -120,9 +144,18 @@ public final class LateDeletes {
     Group group = entry.getGroupCreated();
     if (entry.hasAccount()) {
       slugs.put(entry.getAccount().getId(), entry.getAccount().getSlug());
+      if (entry.getSequence() > after && entry.getAccount().getState() == AccountState.DELETING) {
+        closed.add(entry.getAccount().getId());
+      }
     } else if (!group.getLocation().isEmpty()) {
       pinnedSites.put(group.getId(), group.getLocation());
-    } else if (entry.getSequence() > after && !entry.getRepeat() && !entry.getUnborn()) {
+    } else {
+      noteOfDatabase(entry);
+    }
+  }
+
+  private void noteOfDatabase(Entry entry) {
+    if (entry.getSequence() > after && !entry.getRepeat() && !entry.getUnborn()) {
       if (entry.hasMoveEnded()) {
         moves.computeIfAbsent(UndoneMove.subjectOf(entry), _ -> new ArrayList<>()).add(entry);
       } else if (entry.hasDatabaseDeleted()) {
@@ -131,11 +164,26 @@ public final class LateDeletes {
     }
   }
 
-  private void onDeleted(Entry delete) {
-    Database database = Changes.database(delete);
+  private void noteOfClosed(Entry entry) {
+    if ((Changes.isLiveDatabase(entry) || entry.hasDatabaseDeleted())
+        && closed.contains(Changes.database(entry).getAccount())) {
+      String id = Changes.database(entry).getRoute().getId();
+      if (entry.hasDatabaseDeleted()) {
+        doomed.remove(id);
+      } else {
+        doomed.put(id, entry);
+      }
+      if (entry.getSequence() > through) {
+        noteOfDatabase(entry);
+      }
+    }
+  }
+
+  private void onDeleted(Entry last) {
+    Database database = Changes.database(last);
     String id = database.getRoute().getId();
     List<Entry> about = new ArrayList<>(moves.getOrDefault(id, List.of()));
-    about.add(delete);
+    about.add(last);
     found.put(
         id,
         new Deleted(

@@ -3,14 +3,15 @@ package dev.flotilla.backup.restore;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
+import dev.flotilla.backup.archive.OwedRecoveries;
 import dev.flotilla.fleet.Shards;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The time of which a restore may lack writes. Any of them may have been a copy of a database that
@@ -30,59 +31,66 @@ public record LostSpan(String fleet, List<Integer> shards, long fromMillis, long
         && untilMillis <= other.untilMillis;
   }
 
-  /** Of all shards of a lost fleet. */
-  public static List<LostSpan> ofFleet(Backup lost) {
-    return of(lost, /* goesOn= */ false, new CatalogHistory(lost.catalog()).shards()).stream()
-        .toList();
-  }
-
   /**
-   * Of shards that are about to be restored, each from the first of these backups that has it. Call
-   * it before any of them has a leader again.
+   * Of all shards of a lost fleet. One whose backup is damaged is left to its own restore.
+   *
+   * @param areNoted so is one whose place does not answer, since its host will note its end
    */
-  public static List<LostSpan> ofShards(List<Integer> shards, List<Backup> backups, String ownId) {
-    List<LostSpan> spans = new ArrayList<>();
-    List<Integer> left = new ArrayList<>(shards);
-    for (Backup backup : backups) {
-      if (left.stream().anyMatch(it -> !Shards.isLedger(it)) && backup.catalog().isBegun()) {
-        of(backup, backup.fleet().equals(ownId), left)
-            .ifPresent(span -> {
-              spans.add(span);
-              left.removeAll(span.shards());
-            });
+  public static List<LostSpan> ofFleet(Backup lost, boolean areNoted) {
+    List<OwedRecoveries.Owed> ends = new ArrayList<>();
+    for (int shard : new CatalogHistory(lost.catalog()).shards()) {
+      try {
+        if (!Shards.isLedger(shard)) {
+          lost.shard(shard)
+              .listFromNewest()
+              .fromNewest()
+              .ifPresent(
+                  it -> ends.add(new OwedRecoveries.Owed(endOf(lost, it), shard, lost.fleet())));
+        }
+      } catch (Failure failure) {
+        if (!areNoted && failure.code() == Code.UNAVAILABLE) {
+          throw failure;
+        }
       }
     }
+    return of(ends, "");
+  }
+
+  /** Of the restores that a fleet has noted. Those whose times overlap share a span. */
+  public static List<LostSpan> of(List<OwedRecoveries.Owed> restores, String ownId) {
+    List<LostSpan> spans = new ArrayList<>();
+    restores.stream()
+        .sorted(
+            Comparator.comparing(OwedRecoveries.Owed::fleet)
+                .thenComparingLong(OwedRecoveries.Owed::endMillis))
+        .forEachOrdered(it -> {
+          long until =
+              it.fleet().equals(ownId) ? it.endMillis() + AFTERMATH.toMillis() : Long.MAX_VALUE;
+          LostSpan span = new LostSpan(it.fleet(), List.of(it.shard()), it.endMillis(), until);
+          spans.add(
+              !spans.isEmpty() && spans.getLast().leadsInto(span)
+                  ? spans.removeLast().joined(span)
+                  : span);
+        });
     return spans;
   }
 
-  private static Optional<LostSpan> of(Backup backup, boolean goesOn, List<Integer> shards) {
-    Map<Integer, Long> ends = new TreeMap<>();
-    for (int shard : shards) {
-      if (!Shards.isLedger(shard)) {
-        endOf(backup, shard).ifPresent(end -> ends.put(shard, end));
-      }
-    }
-    var all = ends.values().stream().mapToLong(it -> it).summaryStatistics();
-    long until = goesOn ? all.getMax() + AFTERMATH.toMillis() : Long.MAX_VALUE;
-    return Optional.of(
-            new LostSpan(backup.fleet(), List.copyOf(ends.keySet()), all.getMin(), until))
-        .filter(_ -> !ends.isEmpty());
+  private boolean leadsInto(LostSpan later) {
+    return fleet.equals(later.fleet) && later.fromMillis <= untilMillis;
   }
 
-  /** Empty if the shard cannot be restored from this backup, which its restore reports. */
-  private static Optional<Long> endOf(Backup backup, int shard) {
-    Optional<Chain> chain;
-    try {
-      chain = backup.shard(shard).listFromNewest().fromNewest();
-    } catch (Failure _) {
-      return Optional.empty();
-    }
-    // The first release did not say for how long a shard was idle, but kept to the same lag.
-    return chain.map(it ->
-        it.isMarked()
-            ? it.completeMillis()
-            : Math.max(
-                it.completeMillis(),
-                backup.catalog().latest().completeMillis() - Chain.MAX_LAG.toMillis()));
+  private LostSpan joined(LostSpan later) {
+    List<Integer> all =
+        Stream.concat(shards.stream(), later.shards.stream()).distinct().sorted().toList();
+    return new LostSpan(fleet, all, fromMillis, later.untilMillis);
+  }
+
+  /** The first release did not say for how long a shard was idle, but kept to the same lag. */
+  static long endOf(Backup backup, Chain chain) {
+    return chain.isMarked() || chain.beyond() != null
+        ? chain.completeMillis()
+        : Math.max(
+            chain.completeMillis(),
+            backup.catalog().latest().completeMillis() - Chain.MAX_LAG.toMillis());
   }
 }

@@ -72,9 +72,7 @@ public final class Present {
     }
     return backup
         .log(log)
-        .listFromNewest()
-        .fromNewest()
-        .map(Chain::end)
+        .endOfLog()
         .filter(end -> end.term() >= due.getTerm() && end.index() >= due.getIndex())
         .isPresent();
   }

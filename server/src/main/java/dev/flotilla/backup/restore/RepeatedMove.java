@@ -31,10 +31,14 @@ record RepeatedMove(View store, int shard, EarlierStays.Copy copy) {
    */
   Batch cleanSlate() {
     Batch batch = new Batch();
-    Iterables.concat(
-            LayerCopy.prefixes(shard, layer()), Receipts.prefixesIn(store, shard).apply(layer()))
-        .forEach(prefix -> batch.deleteRange(Space.STATE, prefix, Key.after(prefix)));
+    cleanSlate(store, shard, layer(), batch);
     return batch;
+  }
+
+  static void cleanSlate(View store, int shard, long layer, Batch batch) {
+    Iterables.concat(
+            LayerCopy.prefixes(shard, layer), Receipts.prefixesIn(store, shard).apply(layer))
+        .forEach(prefix -> batch.deleteRange(Space.STATE, prefix, Key.after(prefix)));
   }
 
   Stream<ByteString> commands() {

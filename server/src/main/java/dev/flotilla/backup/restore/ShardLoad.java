@@ -1,15 +1,18 @@
 package dev.flotilla.backup.restore;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.backup.archive.OwedRecoveries;
 import dev.flotilla.backup.archive.Point;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.fleet.Role;
+import dev.flotilla.fleet.Shards;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.host.state.CatchUp;
 import dev.flotilla.protocol.BackupCalls;
@@ -20,6 +23,8 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.Key;
+import dev.flotilla.storage.Space;
 import dev.flotilla.wire.backup.FeedQuery;
 import dev.flotilla.wire.backup.LoadBackup;
 import dev.flotilla.wire.backup.Loading;
@@ -30,7 +35,9 @@ import dev.flotilla.wire.routing.PlacementsQuery;
 import dev.flotilla.wire.shard.Command;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -46,6 +53,9 @@ final class ShardLoad {
 
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  /** The log has the rest. */
+  private static final int NAMED_DAMAGE = 20;
 
   /** How long a new fleet's sequencer may take to begin its backup. */
   private static final int BEGINNING_SECONDS = 20;
@@ -84,7 +94,7 @@ final class ShardLoad {
   /** It takes the first origin that has anything of the shard. */
   void run(List<Origin> origins) {
     for (Origin origin : origins) {
-      Backup backup = origin.backup().get();
+      Backup backup = open(origin);
       if (order.getIfAny() || !origin.equals(origins.getLast())) {
         checkIsThere(backup);
       }
@@ -95,14 +105,19 @@ final class ShardLoad {
         if (origin.isOwn()) {
           markIfReplaced(backup);
         }
-        restore(backup, origin);
+        restore(backup, origin, origins.getFirst());
         return;
       }
     }
     if (!order.getIfAny()) {
-      throw noSnapshot();
+      throw ShardReading.noSnapshot();
     }
     onLoop.run(() -> progress.setAbsent(true));
+  }
+
+  private Backup open(Origin origin) {
+    Backup backup = origin.backup().get();
+    return order.getAcceptOlder() ? backup.searchingWhatAnswers() : backup;
   }
 
   /** It comes before the backup is read, so that a region that is only cut off stops soonest. */
@@ -135,11 +150,6 @@ final class ShardLoad {
     }
   }
 
-  private static Failure noSnapshot() {
-    return Code.NOT_FOUND.because(
-        "the backup has no snapshot of it, which leaves only the override");
-  }
-
   /** Such a catalog gives its numbers out again, and new databases would lie on old ones' pages. */
   private static Failure aheadOfCatalog() {
     return Code.CONFLICT.because(
@@ -154,40 +164,89 @@ final class ShardLoad {
             + " --accept-older` takes this");
   }
 
-  private void restore(Backup backup, Origin origin) {
-    Chain chain =
-        backup
-            .placesOf(shard)
-            .snapshots()
-            .filter(it -> it.feedCursor() <= origin.cut().lastCursorOf(shard))
-            .findFirst()
-            .orElseThrow(ShardLoad::noSnapshot)
-            .latest();
-    List<Point> snapshots = chain.archive().snapshots();
-    if (!order.getAcceptOlder() && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
-      throw ofEarlierEra(chain);
+  private void restore(Backup backup, Origin origin, Origin first) {
+    ShardReading.Read read =
+        new ShardReading(
+                backup.placesOf(shard),
+                origin.cut().lastCursorOf(shard),
+                order.getAcceptOlder(),
+                new Loader(origin.cut()))
+            .read();
+    Chain chain = read.chain();
+    List<String> missing = new ArrayList<>(read.missing());
+    missing.forEach(it -> LOG.warn("Shard {} is restored although {}", shard, it));
+    catchUp(backup, origin, read);
+    if (first.isOwn() && !Shards.isLedger(shard)) {
+      noteOwed(first.backup().get(), backup, chain).ifPresent(missing::add);
     }
-    load(chain, origin.cut());
-    catchUp(origin, chain);
+    long lastTerm =
+        Stream.concat(chain.archive().listFromNewest().points(), Stream.ofNullable(chain.beyond()))
+            .mapToLong(Point::term)
+            .reduce(chain.end().term(), Math::max);
     onLoop.run(() -> {
-      target.finish(Math.max(chain.end().term(), snapshots.getLast().term()));
-      progress.setDone(true);
+      target.finish(lastTerm);
+      progress.setDone(true).setAsOfMillis(chain.end().timeMillis());
+      progress.addAllMissing(Iterables.limit(missing, NAMED_DAMAGE));
     });
   }
 
-  private void load(Chain chain, CatalogCut cut) {
-    Archive archive = chain.archive();
-    long totalBytes = archive.manifest(chain.snapshot()).getBytes() + chain.logBytes();
-    onLoop.run(() -> progress.setTotalBytes(totalBytes).setAsOfMillis(chain.end().timeMillis()));
-    archive.parts(chain.snapshot()).forEachOrdered(this::write);
-    index = chain.end().index();
-    WithinCatalog allowed = new WithinCatalog(cut, shard);
-    apply(
-        archive
-            .entries(chain)
-            .map(it ->
-                new Archive.Logged(it.index(), allowed.apply(Restoration.commandOf(it.bytes()))))
-            .filter(command -> !command.bytes().isEmpty()));
+  /** Gives what is wrong, if it was told to go on without the note. */
+  private Optional<String> noteOwed(Backup own, Backup source, Chain chain) {
+    try {
+      own.owedRecoveries()
+          .add(new OwedRecoveries.Owed(LostSpan.endOf(source, chain), shard, source.fleet()));
+      return Optional.empty();
+    } catch (Failure failure) {
+      String problem =
+          "the backup takes no note that the databases which were just deleted must be brought"
+              + " back: "
+              + failure.getMessage();
+      if (!order.getAcceptOlder()) {
+        throw Code.CONFLICT.because(problem + "; `--accept-older` does without them");
+      }
+      return Optional.of(problem);
+    }
+  }
+
+  private final class Loader implements ShardReading.Sink {
+    private final CatalogCut cut;
+
+    Loader(CatalogCut cut) {
+      this.cut = cut;
+    }
+
+    @Override
+    public void begin(Chain chain, long snapshotBytes) {
+      if (!order.getAcceptOlder() && chain.end().era() < feed(Long.MAX_VALUE).getWholeSinceEra()) {
+        throw ofEarlierEra(chain);
+      }
+      index = chain.end().index();
+      Batch cleanSlate = new Batch();
+      byte[] keys = new Key().int32(shard).bytes();
+      cleanSlate.deleteRange(Space.STATE, keys, Key.after(keys));
+      onLoop.run(() -> {
+        target.write(cleanSlate);
+        progress
+            .setBytes(0)
+            .setTotalBytes(snapshotBytes + chain.logBytes())
+            .setAsOfMillis(chain.end().timeMillis());
+      });
+    }
+
+    @Override
+    public void write(Part part) {
+      ShardLoad.this.write(part);
+    }
+
+    @Override
+    public void apply(Stream<Archive.Logged> entries) {
+      WithinCatalog allowed = new WithinCatalog(cut, shard);
+      ShardLoad.this.apply(
+          entries
+              .map(it ->
+                  new Archive.Logged(it.index(), allowed.apply(Restoration.commandOf(it.bytes()))))
+              .filter(command -> !command.bytes().isEmpty()));
+    }
   }
 
   private void write(Part part) {
@@ -222,12 +281,18 @@ final class ShardLoad {
         });
   }
 
-  private void catchUp(Origin origin, Chain chain) {
+  private void catchUp(Backup backup, Origin origin, ShardReading.Read read) {
     long cursor = Shard.storedCursor(context.store(), shard);
     ShardFeed feed = feed(cursor);
     // The sequencer may not have left its note yet.
     if (origin.isOwn() && cursor > feed.getLast()) {
       throw aheadOfCatalog();
+    }
+    if (!read.holes().causes().isEmpty()) {
+      HoledDatabases holed = new HoledDatabases(context.store(), shard, read.holes());
+      Batch arrivals = holed.cleanSlates();
+      onLoop.run(() -> target.write(arrivals));
+      append(holed.commands(cursor));
     }
     CatchUp catchUp = new CatchUp(context.store(), shard, cursor, Long.MAX_VALUE, feed);
     // A fleet's restore has taken such moves back: see UnfinishedMoves.
@@ -235,8 +300,7 @@ final class ShardLoad {
     if (!moves.isEmpty()) {
       append(catchUp.removals().stream().map(Command::toByteString));
       var stays =
-          new EarlierStays(
-              origin.backup().get(), tempDir, chain.completeMillis(), this::repeatMove);
+          new EarlierStays(backup, tempDir, read.chain().completeMillis(), this::repeatMove);
       stays.awaitSources(moves, context.loop().wallMillis(), onLoop.threads());
       stays.find(moves);
     }

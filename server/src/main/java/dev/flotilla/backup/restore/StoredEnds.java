@@ -25,6 +25,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Reads from the store how far logs are backed up, for when they have no leader that knows. */
@@ -55,6 +56,7 @@ public final class StoredEnds {
   private final Map<EndsQuery, WholeReading> wholeReadings = new HashMap<>();
   private final Map<Integer, LogEnd> known = new ConcurrentHashMap<>();
   private final Map<Integer, CompletableFuture<?>> readings = new HashMap<>();
+  private volatile List<String> ownRegion = List.of();
 
   public StoredEnds(Backup backup, Threads threads) {
     this.threads = threads;
@@ -63,7 +65,13 @@ public final class StoredEnds {
     this.wholeReaders = threads.atMost(WHOLE_READERS);
   }
 
+  /** For answers that are due in seconds, which the place of a distant region must not hold up. */
+  private Backup near() {
+    return backup.prompt(threads).searching(ownRegion);
+  }
+
   public void start(NodeContext context) {
+    ownRegion = List.of(context.self().region());
     context.network().serve(BackupCalls.ENDS, (_, query) -> answer(query, context.loop()));
     context.network().serve(BackupCalls.LAST, (_, query) -> lastStamps(query, context.loop()));
   }
@@ -73,7 +81,7 @@ public final class StoredEnds {
             () -> {
               LastStamps.Builder stamps = LastStamps.newBuilder();
               for (int shard : query.getLogsList()) {
-                new ArchiveEnd(backup.shard(shard).listFromNewest())
+                new ArchiveEnd(near().shard(shard).listFromNewest())
                     .stamp()
                     .ifPresent(stamp -> stamps.putShards(shard, stamp));
               }
@@ -110,7 +118,8 @@ public final class StoredEnds {
         Maps.toMap(
             query.getLogsList(),
             log ->
-                CompletableFuture.supplyAsync(() -> read(log, /* whole= */ true), wholeReaders)
+                CompletableFuture.supplyAsync(
+                        () -> endOf(() -> readWhole(log, query.getAcceptOlder())), wholeReaders)
                     .thenCombine(
                         problemIfAdvancing(log),
                         (end, problem) ->
@@ -143,7 +152,7 @@ public final class StoredEnds {
   }
 
   private Set<Point> points(int log) {
-    return backup.log(log).listFromNewest().points().collect(Collectors.toSet());
+    return near().log(log).listFromNewest().points().collect(Collectors.toSet());
   }
 
   private CompletableFuture<LogEnds> answer(EndsQuery query, Loop loop) {
@@ -166,25 +175,37 @@ public final class StoredEnds {
         log,
         (_, last) ->
             last == null || last.isDone()
-                ? CompletableFuture.runAsync(
-                    () -> known.put(log, read(log, /* whole= */ false)), readers)
+                ? CompletableFuture.runAsync(() -> known.put(log, endOf(() -> list(log))), readers)
                 : last);
   }
 
-  private LogEnd read(int log, boolean whole) {
+  private Chain list(int log) {
+    Archive archive = near().log(log);
+    Chain chain = archive.latest();
+    if (!archive.isWhole(chain.snapshot())) {
+      throw Code.NOT_FOUND.because("the last snapshot of " + archive.title() + " lacks a part");
+    }
+    return chain;
+  }
+
+  /** It reads what the shard's load will. */
+  private Chain readWhole(int shard, boolean takesLess) {
+    Backup patient = backup.patient(threads);
+    return new ShardReading(
+            (takesLess ? patient.searchingWhatAnswers() : patient).placesOf(shard),
+            Long.MAX_VALUE,
+            takesLess,
+            new ShardReading.Sink() {})
+        .read()
+        .chain();
+  }
+
+  private LogEnd endOf(Supplier<Chain> reading) {
     try {
-      Archive archive = (whole ? backup.patient(threads) : backup).log(log);
-      Chain chain = archive.latest();
-      if (!archive.isWhole(chain.snapshot())) {
-        throw Code.NOT_FOUND.because("the last snapshot of " + archive.title() + " lacks a part");
-      }
+      Chain chain = reading.get();
       if (!backup.catalog().forks().isEmpty()
-          || archive.forks().stream().anyMatch(fork -> fork.era() >= chain.end().era())) {
+          || chain.archive().forks().stream().anyMatch(fork -> fork.era() >= chain.end().era())) {
         throw Code.CONFLICT.because("the backup has a later history than the fleet");
-      }
-      if (whole) {
-        archive.parts(chain.snapshot()).forEach(_ -> {});
-        archive.entries(chain).forEach(_ -> {});
       }
       return LogEnd.newBuilder()
           .setCompleteMillis(chain.completeMillis())

@@ -46,8 +46,13 @@ interface BackedUpLog extends TermHistory {
 
   Archive archiveIn(Backup backup);
 
-  /** Has restores look in that archive, if the log can have several. It blocks. */
-  default void notePlace(Backup backup, Point point) {}
+  /**
+   * Has restores look in that archive, if the log can have several. Gives a way to ask whether that
+   * note is still there. Both block.
+   */
+  default BooleanSupplier notePlace(Backup backup, Point point) {
+    return () -> true;
+  }
 
   /** Lets the retention delete the other archives. It blocks. */
   default void expireOtherPlaces(Backup backup) {}

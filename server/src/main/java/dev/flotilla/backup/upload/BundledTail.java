@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.BundledLog;
 import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.backup.upload.Bundler.Hold;
 import dev.flotilla.runtime.Failure;
@@ -42,6 +43,9 @@ final class BundledTail {
   private CompletableFuture<Void> settled = completedFuture(null);
   private @Nullable String pointer;
 
+  /** The last segment that it has settled, unless the uploader has added one since. */
+  private volatile Optional<Segment> lastSettled = Optional.empty();
+
   BundledTail(Archive archive, Bundler bundler, SourceCalls calls, UploadSizes sizes) {
     this.log = new BundledLog(archive);
     this.bundler = bundler;
@@ -55,9 +59,7 @@ final class BundledTail {
     if (settled.isDone() || bytes() >= maxBytes) {
       awaitSettling();
     }
-    if (pointer == null) {
-      pointer = log.pointTo(bundler.writer, end);
-    }
+    point(end);
     Hold added =
         bundler.add(
             log.section(previous, end, termId, entries),
@@ -65,15 +67,34 @@ final class BundledTail {
             !entries.isEmpty() && calls.source().vouchedEpoch() == 0);
     holds.add(added);
     boolean hasTurn = threads.await(added.stored);
+    Hold last = entries.isEmpty() ? added : addWitness(end);
     // A later leader removes the pointer, once it has settled what it found.
     calls.confirmLeadership();
-    release(holds.stream().filter(it -> it != added && !it.section.hasEntries()).toList());
+    release(holds.stream().filter(it -> it != last && !it.section.hasEntries()).toList());
     if (settling.isEmpty() && (hasTurn || bytes() >= maxBytes)) {
       List<Hold> due = withEntries();
       holds.removeAll(due);
       settling = due;
       settled = CompletableFuture.runAsync(() -> settle(due), threads);
     }
+  }
+
+  /** A mark in a later bundle shows a reader that the store has lost the entries' own. */
+  private Hold addWitness(Point end) {
+    Hold witness = bundler.addWitness(log.section(end.position(), end, 0, List.of()));
+    holds.add(witness);
+    var _ = threads.await(witness.stored);
+    return witness;
+  }
+
+  private void point(Point leader) {
+    if (pointer == null) {
+      pointer = log.pointTo(bundler.writer, leader);
+    }
+  }
+
+  Optional<Segment> lastSettled() {
+    return lastSettled;
   }
 
   /** Settles the entries. The caller then adds a segment, which makes a mark needless. */
@@ -97,6 +118,7 @@ final class BundledTail {
 
   /** That segment has been stored. */
   void onSegment() {
+    lastSettled = Optional.empty();
     release(List.copyOf(holds));
   }
 
@@ -106,19 +128,22 @@ final class BundledTail {
   }
 
   /**
-   * Settles what the store has of any leader, this one included, and removes their pointers. Gives
-   * the last mark that it has written.
+   * Settles what the store has of any leader, this one included, and leaves only its own pointer.
+   * Gives the last mark that it has written.
    */
-  Optional<Point> adopt(BundledLog.Found found) {
+  Optional<Point> adopt(BundledLog.Found found, Point leader) {
     Optional<Point> mark = Optional.empty();
-    if (!found.pointers().isEmpty()) {
+    lastSettled = Optional.empty();
+    pointer = found.pointers().stream().filter(it -> it.equals(pointer)).findAny().orElse(null);
+    if (log.archive().isShared()) {
       // None of them is a later leader's, and an earlier leader claims nothing that came after.
       calls.confirmLeadership();
-      mark = log.settle(found.sections());
-      pointer = null;
-      log.remove(found.pointers());
+      BundledLog.Settled written = log.settle(found.sections());
+      mark = written.mark();
+      lastSettled = written.segment();
+      point(leader);
+      log.remove(found.pointers().stream().filter(it -> !it.equals(pointer)).toList());
     }
-    pointer = null;
     settling.forEach(Hold::release);
     settling = List.of();
     settled = completedFuture(null);
@@ -126,16 +151,13 @@ final class BundledTail {
     return mark;
   }
 
-  /** At the term's end. What fails here is left to the next leader, and to the sweep. */
+  /** At the term's end. The pointer, and what fails here, are left to the next leader. */
   void close() {
     try {
       awaitSettling();
       // One that was not stored may not have been checked against the catalog's note.
       settle(holds.stream().filter(it -> !it.stored.isCompletedExceptionally()).toList());
       release(List.copyOf(holds));
-      if (pointer != null) {
-        log.remove(List.of(pointer));
-      }
     } catch (Failure _) {
       settling.forEach(bundler::abandon);
       holds.forEach(bundler::abandon);
@@ -148,7 +170,9 @@ final class BundledTail {
   }
 
   private void settle(List<Hold> due) {
-    var _ = log.settle(due.stream().map(it -> it.section).toList());
+    log.settle(due.stream().map(it -> it.section).toList())
+        .segment()
+        .ifPresent(it -> lastSettled = Optional.of(it));
     due.forEach(Hold::release);
   }
 

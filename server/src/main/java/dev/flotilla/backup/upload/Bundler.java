@@ -11,9 +11,11 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 final class Bundler {
   /** How long a bundle waits for more sections. Each uploader looks several times meanwhile. */
   private static final Duration LINGER = Duration.ofMillis(600);
+
+  /** The same for the marks that follow a bundle, which all uploaders hand in as it is stored. */
+  private static final Duration WITNESS_LINGER = Duration.ofMillis(100);
 
   /** A section, which keeps its bundle from being deleted. */
   static final class Hold {
@@ -74,12 +79,22 @@ final class Bundler {
   }
 
   /** With {@code checksCatalog}, the section is refused if the catalog has a note of a fork. */
-  synchronized Hold add(Section section, long waitingSince, boolean checksCatalog) {
+  Hold add(Section section, long waitingSince, boolean checksCatalog) {
+    return add(section, waitingSince, checksCatalog, /* isWitness= */ false);
+  }
+
+  /** A mark for entries that have just been stored. It gets no turn. */
+  Hold addWitness(Section mark) {
+    return add(mark, Long.MAX_VALUE, /* checksCatalog= */ false, /* isWitness= */ true);
+  }
+
+  private synchronized Hold add(
+      Section section, long waitingSince, boolean checksCatalog, boolean isWitness) {
     if (open == null) {
       open = new ArrayList<>();
       long own = ++number;
       List<Hold> holds = open;
-      threads.execute(() -> write(own, holds));
+      threads.execute(() -> write(own, holds, isWitness));
     }
     open.add(new Hold(section, number, waitingSince, checksCatalog));
     return open.getLast();
@@ -107,11 +122,11 @@ final class Bundler {
     return released;
   }
 
-  private void write(long own, List<Hold> holds) {
-    threads.sleep(LINGER);
+  private void write(long own, List<Hold> holds, boolean isWitness) {
+    threads.sleep(isWitness ? WITNESS_LINGER : LINGER);
     close(own, holds);
     var _ =
-        CompletableFuture.runAsync(() -> put(own, holds), Runnable::run)
+        CompletableFuture.runAsync(() -> put(own, holds, isWitness), Runnable::run)
             .whenComplete((_, thrown) -> {
               Hold first =
                   holds.stream().min(Comparator.comparingLong(it -> it.waitingSince)).orElseThrow();
@@ -130,11 +145,14 @@ final class Bundler {
   }
 
   /** A bundle is worth nothing in a store that lacks the one before it. */
-  private void put(long own, List<Hold> holds) {
+  private void put(long own, List<Hold> holds, boolean isWitness) {
     if (holds.stream().anyMatch(it -> it.checksCatalog) && !catalog.forks().isEmpty()) {
       throw Code.CONFLICT.because("the backup of the catalog has a later history than the fleet");
     }
     bundles.put(writer, own, holds.stream().map(it -> it.section).toList());
+    if (isWitness && holds.stream().noneMatch(it -> it.section.hasEntries())) {
+      return; // That one was stored a moment ago.
+    }
     long before = lastStored;
     lastStored = own;
     if (isKept(before) && !bundles.has(writer, before) && isKept(before)) {
@@ -142,8 +160,20 @@ final class Bundler {
     }
   }
 
+  /** Whether the store lacks a bundle that is still needed. It blocks. */
+  boolean hasLostAny() {
+    return hasLostAny(() -> bundles.numbersOf(writer));
+  }
+
+  /** The same, by another listing of its bundles' numbers. */
+  boolean hasLostAny(Supplier<Set<Long>> listing) {
+    List<Long> held = held();
+    Set<Long> stored = listing.get();
+    return held.stream().anyMatch(it -> !stored.contains(it) && isKept(it));
+  }
+
   /** The bundles that have been stored, and are not to be deleted yet. */
-  synchronized List<Long> held() {
+  private synchronized List<Long> held() {
     return List.copyOf(Maps.filterValues(written, Bundler::isStored).keySet());
   }
 
@@ -151,7 +181,7 @@ final class Bundler {
     return holds.getFirst().stored.state() == Future.State.SUCCESS;
   }
 
-  synchronized boolean isKept(long bundle) {
+  private synchronized boolean isKept(long bundle) {
     return written.containsKey(bundle);
   }
 }

@@ -9,7 +9,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.IndexedPart;
 import java.time.Duration;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -30,8 +30,10 @@ final class PartChecks {
 
   private static final int SLICES = 16;
 
-  /** The names of the parts that the next snapshot must upload again. For any thread. */
-  final Set<String> damaged = ConcurrentHashMap.newKeySet();
+  /**
+   * By name, what is wrong with each part that the next snapshot must upload again. For any thread.
+   */
+  final Map<String, String> damaged = new ConcurrentHashMap<>();
 
   private final Archive archive;
   private final UploadServices services;
@@ -84,7 +86,10 @@ final class PartChecks {
       }
       checkedSlice = isSound ? slice : slice - SLICES;
     } catch (Failure failure) {
-      if (failure.code() != Code.UNAVAILABLE) {
+      if (failure.code() == Code.UNAVAILABLE) {
+        LOG.warn(
+            "The parts of {} stay unchecked for now: {}", archive.title(), failure.getMessage());
+      } else {
         newest.doubt();
       }
     }
@@ -99,7 +104,7 @@ final class PartChecks {
         throw failure;
       }
       LOG.warn("The backup of {} needs a new snapshot: {}", archive.title(), failure.getMessage());
-      damaged.add(part.getName());
+      damaged.put(part.getName(), failure.getMessage());
       return false;
     }
   }

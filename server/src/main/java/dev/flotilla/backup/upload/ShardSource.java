@@ -42,8 +42,8 @@ record ShardSource(
   }
 
   @Override
-  public void notePlace(Backup backup, Point point) {
-    backup.placesOf(log.shard()).note(context.self().region(), point);
+  public BooleanSupplier notePlace(Backup backup, Point point) {
+    return backup.placesOf(log.shard()).note(context.self().region(), point);
   }
 
   @Override

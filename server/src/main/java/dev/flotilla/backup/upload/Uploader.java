@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.toSet;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.ArchiveEnd;
+import dev.flotilla.backup.archive.Attempt;
 import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.BucketListing;
 import dev.flotilla.backup.archive.Chain;
@@ -33,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,14 +46,18 @@ import org.slf4j.LoggerFactory;
  * <p>It keeps nothing that matters. At its start, and after any failure, it asks the store where
  * the archive ends. If the source cannot go on from there, it begins again with a snapshot.
  *
- * <p>It claims a time only once the store says so, in a segment or a mark, and writes one only
- * after a majority has confirmed that this node still led then.
+ * <p>It claims a time only once a mark in the store says so, since nothing else would show a reader
+ * that the last segment is lost. It dates an object only after a majority has confirmed that this
+ * node still led then.
  */
 final class Uploader {
   private static final Logger LOG = LoggerFactory.getLogger(Uploader.class);
 
   /** The time between two segments, which leaves the store over half of the promised lag. */
   private static final Duration GATHER = Duration.ofSeconds(4);
+
+  /** A segment is followed by a mark, unless the last one is younger than this. */
+  private static final Duration MARK_SPACING = Duration.ofSeconds(2);
 
   /** A new snapshot is due once the log since the last is as large as that was, and this large. */
   private static final long MIN_LOG_BYTES = 64 << 20;
@@ -125,6 +131,7 @@ final class Uploader {
   private long uploadedNanos;
 
   private volatile @Nullable Base base;
+  private volatile Optional<String> manifestDamage = Optional.empty();
   private boolean hasHadBase;
   private long logBytes;
   private int logSegments;
@@ -148,6 +155,7 @@ final class Uploader {
   private @Nullable Point mark;
 
   private long claimedNanos;
+  private boolean isTailMarked;
 
   /** As of the last step. */
   private volatile Optional<Patrol.Footprint> footprint = Optional.empty();
@@ -157,6 +165,7 @@ final class Uploader {
   /** Until it is, a restore may look in another place. */
   private volatile boolean isPlaceNoted;
 
+  private volatile BooleanSupplier hasNote = () -> true;
   private @Nullable Position noteDueAt;
   private boolean isNoteTried;
   private long notedNanos;
@@ -201,6 +210,11 @@ final class Uploader {
 
   Optional<Patrol.Footprint> footprint() {
     return footprint;
+  }
+
+  /** What is wrong with the objects that it is about to replace. */
+  Stream<String> damage() {
+    return Stream.concat(partChecks.damaged.values().stream(), manifestDamage.stream());
   }
 
   /** What has last held it up, or empty. */
@@ -294,10 +308,17 @@ final class Uploader {
 
   private Patrol.Footprint footprintFrom(Base from) {
     Position stored = requireNonNull(uploaded);
-    return bundled == null
-        ? new Patrol.Footprint(archive, from, stored, null)
-        : new Patrol.Footprint(
-            archive, from, bundled.unsettledAfter().orElse(stored), bundled.pointer());
+    Optional<Segment> last =
+        Optional.ofNullable(bundled)
+            .flatMap(BundledTail::lastSettled)
+            .or(() -> Optional.ofNullable(tail));
+    return new Patrol.Footprint(
+        archive,
+        from,
+        bundled == null ? stored : bundled.unsettledAfter().orElse(stored),
+        bundled == null ? null : bundled.pointer(),
+        () -> last.map(archive::has).orElse(true),
+        hasNote);
   }
 
   private void awaitClock() {
@@ -316,11 +337,12 @@ final class Uploader {
     Chain chain = snapshots.isEmpty() ? null : listing.from(snapshots.getLast());
     checkIsOwn(new ArchiveEnd(listing));
     if (bundled != null) {
-      bundled.adopt(listing.bundled()).ifPresent(this::replaceMark);
+      Point leader = new Point(calls.get(source::last), source.nowMillis());
+      bundled.adopt(listing.bundled(), leader).ifPresent(this::replaceMark);
     }
     Position last = calls.get(source::last);
     Base whole = chain == null ? null : baseAt(chain.snapshot());
-    completeAsOfMillis = chain != null && whole != null ? chain.completeMillis() : 0;
+    completeAsOfMillis = chain != null && whole != null ? listing.markedMillis(chain) : 0;
     int objects = 0;
     if (chain != null && continues(chain)) {
       base = whole;
@@ -350,17 +372,21 @@ final class Uploader {
 
   /** Null if the snapshot is known to be of no use. */
   private @Nullable Base baseAt(Point newest) {
-    Manifest manifest;
-    try {
-      manifest = archive.manifest(newest);
-    } catch (Failure failure) {
-      if (failure.code() != Code.CONFLICT) {
-        throw failure;
-      }
+    Attempt<Manifest> read = Attempt.of(() -> archive.manifest(newest));
+    manifestDamage = Optional.ofNullable(read.damage()).map(Failure::getMessage);
+    Manifest manifest = read.value();
+    if (manifest == null) {
+      LOG.warn(
+          "The backup of {} needs a new snapshot: {}",
+          archive.title(),
+          manifestDamage.orElseThrow());
       return null;
     }
     List<IndexedPart> index = SnapshotParts.indexOf(newest, manifest);
-    partChecks.damaged.retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
+    partChecks
+        .damaged
+        .keySet()
+        .retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
     return partChecks.damaged.isEmpty() && new SnapshotParts(archive).areAllThere(index)
         ? new Base(
             newest, manifest.getBytes(), BucketListing.fingerprints(index), new AtomicBoolean())
@@ -522,7 +548,8 @@ final class Uploader {
       send(nowMillis, puts);
     }
     puts.finish();
-    if (gathered.isEmpty() && base != null && (mark == null || isOver(GATHER, claimedNanos))) {
+    Duration spacing = isTailMarked ? GATHER : MARK_SPACING;
+    if (gathered.isEmpty() && base != null && (mark == null || isOver(spacing, claimedNanos))) {
       markIdle(new Point(gatheredThrough, nowMillis));
     }
     return bytes;
@@ -560,7 +587,7 @@ final class Uploader {
     if (isFirst) {
       checkLastObject();
     }
-    claim(segment.end());
+    isTailMarked = false;
     if (bundled != null) {
       bundled.onSegment();
     }
@@ -631,6 +658,7 @@ final class Uploader {
 
   private void claim(Point written) {
     claimedNanos = loop.nanoTime();
+    isTailMarked = true;
     if (base != null) {
       completeAsOfMillis = written.timeMillis();
     }
@@ -676,9 +704,9 @@ final class Uploader {
       calls.confirmLeadership();
       source.catalog().ifPresent(this::checkCatalogIsIn);
       long termId = calls.termIdAt(taken.point().position()).orElseThrow();
-      Set<String> damaged = Set.copyOf(partChecks.damaged);
+      Set<String> damaged = Set.copyOf(partChecks.damaged.keySet());
       new SnapshotWriter(services, archive, taken.point(), termId, taken.copy()).write(damaged);
-      partChecks.damaged.removeAll(damaged);
+      partChecks.damaged.keySet().removeAll(damaged);
     } finally {
       onLoop.run(taken.copy()::close);
     }
@@ -704,7 +732,7 @@ final class Uploader {
 
   private void notePlace(Point point) {
     try {
-      source.notePlace(backup, point);
+      hasNote = source.notePlace(backup, point);
       isPlaceNoted = true;
       noteProblem = "";
       expiry.startInOtherPlaces();

@@ -6,6 +6,7 @@ import dev.flotilla.backup.archive.Backup;
 import dev.flotilla.backup.archive.Bundles;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.LoopCalls;
+import dev.flotilla.backup.archive.OwedRecoveries;
 import dev.flotilla.backup.blob.Threads;
 import dev.flotilla.control.Control;
 import dev.flotilla.fleet.NodeContext;
@@ -47,6 +48,8 @@ public final class Uploaders {
 
   private static final int SWEEPS_PER_RETENTION = 4;
   private static final int CATALOG_WATCHERS = 3;
+  private static final int NAMED_DAMAGE = 3;
+  private static final Duration OWED_PERIOD = Duration.ofSeconds(5);
 
   private record Running(BackedUpLog source, Uploader uploader, long sinceNanos) {}
 
@@ -59,18 +62,19 @@ public final class Uploaders {
   private final List<Supplier<Stream<BackedUpLog>>> suppliers = new ArrayList<>();
   private final Map<BackedUpLog, Running> running = new LinkedHashMap<>();
   private volatile int logs;
+  private volatile List<OwedRecoveries.Owed> owed = List.of();
   private @Nullable Bundler bundler;
 
   public Uploaders(
       NodeContext context, Backup backup, Threads threads, Executor spareCores, UploadSizes sizes) {
     Native.load(); // It is unpacked into a file, for which a disk may later have no room.
     this.context = context;
-    this.backup = backup;
+    this.backup = backup.prompt(threads);
     this.threads = threads;
     this.onLoop = new LoopCalls(context.loop(), threads);
     this.services =
         new UploadServices(
-            backup,
+            this.backup,
             onLoop,
             sizes,
             threads.atMost(SNAPSHOTS_AT_ONCE),
@@ -114,7 +118,12 @@ public final class Uploaders {
     }
     Duration period =
         Comparators.min(SWEEP_PERIOD, backup.retention().dividedBy(SWEEPS_PER_RETENTION));
-    repeat(period, () -> bundles.sweep(context.loop().wallMillis() - period.toMillis()));
+    repeat(
+        period,
+        () -> {
+          long now = context.loop().wallMillis();
+          bundles.sweep(now - period.toMillis(), now - backup.retention().toMillis());
+        });
   }
 
   /** Every host looks, since the followers would otherwise elect another leader. */
@@ -148,6 +157,21 @@ public final class Uploaders {
         control.activeEpoch().stream()
             .map(epoch -> new CatalogSource(control, epoch, control.clock())));
     control.backUpRevocationsWith(this::backUpCatalog);
+    Purges purges = new Purges(backup);
+    repeat(
+        purges.pause(),
+        () -> {
+          if (onLoop.get(this::isSequencer)) {
+            purges.step(context.loop().nanoTime(), context.loop().wallMillis());
+          }
+        });
+    repeat(
+        OWED_PERIOD,
+        () -> owed = onLoop.get(this::isSequencer) ? backup.owedRecoveries().list() : List.of());
+  }
+
+  private boolean isSequencer() {
+    return running.keySet().stream().anyMatch(CatalogSource.class::isInstance);
   }
 
   /**
@@ -169,6 +193,7 @@ public final class Uploaders {
     context.loop().repeat(PAUSE, PAUSE, this::followLeadership);
     Patrol patrol = new Patrol(backup.fleet(), threads);
     repeat(Patrol.PAUSE, () -> patrol.walk(onLoop.get(this::footprints), bundler));
+    repeat(Patrol.GLANCE_PAUSE, () -> patrol.glance(onLoop.get(this::footprints), bundler));
   }
 
   private List<Patrol.Footprint> footprints() {
@@ -191,6 +216,13 @@ public final class Uploaders {
                 .min()
                 .orElse(context.loop().wallMillis()));
     status.addAllWarnings(backup.warnings());
+    running.values().stream()
+        .flatMap(it -> it.uploader().damage().sorted())
+        .limit(NAMED_DAMAGE)
+        .forEach(it -> status.addWarnings("a new snapshot is due, since " + it));
+    if (isSequencer() && !owed.isEmpty()) {
+      status.addWarnings(OwedRecoveries.warning(owed));
+    }
     status.setBackupLagMillis(running.values().stream().mapToLong(this::lagMillis).max().orElse(0));
     running.values().stream()
         .filter(it -> lagMillis(it) > Chain.MAX_LAG.toMillis())

@@ -48,11 +48,13 @@ final class BackupChecks {
    * One of the hosts that are to load these shards reads every object that they will. While it is
    * at that, this fails with {@code UNAVAILABLE}.
    */
-  CompletableFuture<Void> checkCanLoad(List<Placement> shards, List<String> hosts) {
+  CompletableFuture<Void> checkCanLoad(
+      List<Placement> shards, List<String> hosts, boolean acceptOlder) {
     if (shards.isEmpty()) {
       return completedFuture(null);
     }
-    EndsQuery query = queryFor(shards).setFresh(true).setWhole(true).build();
+    EndsQuery query =
+        queryFor(shards).setFresh(true).setWhole(true).setAcceptOlder(acceptOlder).build();
     return readerAmong(hosts)
         .thenApply(reader ->
             reader.orElseThrow(
@@ -64,16 +66,16 @@ final class BackupChecks {
           if (ends.getReading()) {
             throw Code.UNAVAILABLE.because(RegionRestores.STILL_READING);
           }
-          shards.forEach(it -> checkEnd(it, ends.getLogsOrThrow(it.getShard())));
+          shards.forEach(it -> checkEnd(it, ends.getLogsOrThrow(it.getShard()), acceptOlder));
         });
   }
 
-  private static void checkEnd(Placement shard, LogEnd end) {
+  private static void checkEnd(Placement shard, LogEnd end, boolean acceptOlder) {
     if (!end.getProblem().isEmpty()) {
       throw Code.CONFLICT.because(
           "shard %s cannot be restored: %s".formatted(shard.getShard(), end.getProblem()));
     }
-    if (end.getEra() < Shards.lastServedLossEra(shard)) {
+    if (!acceptOlder && end.getEra() < Shards.lastServedLossEra(shard)) {
       throw Code.CONFLICT.because(
           "the backup of shard %s ends before its last override or restore"
               .formatted(shard.getShard()));

@@ -136,8 +136,15 @@ public final class Fleet {
             awaitLeader(shard, decided.getEra()).thenApply(_ -> decided.getMembersList()));
   }
 
+  /** The members that took part, and whether the shard was loaded from its backup. */
+  public record Overridden(List<String> members, boolean isRestored) {
+    public static Overridden by(List<String> members) {
+      return new Overridden(members, /* isRestored= */ false);
+    }
+  }
+
   /** An override that gives up nothing that the backup has. */
-  public CompletableFuture<List<String>> overrideOrRestore(int shard, Deadline deadline) {
+  public CompletableFuture<Overridden> overrideOrRestore(int shard, Deadline deadline) {
     return survey(shard, deadline)
         .thenCompose(inReach -> {
           List<String> members = List.copyOf(inReach.byNode().keySet());
@@ -148,14 +155,16 @@ public final class Fleet {
                 .exceptionally(thrown -> {
                   throw orDiscard(Failure.of(thrown));
                 })
-                .thenCompose(_ -> override(shard, members, new Deadline(context.loop())));
+                .thenCompose(_ -> override(shard, members, new Deadline(context.loop())))
+                .thenApply(Overridden::by);
           }
           long endNanos = context.loop().nanoTime() + RESTORE_WAIT.toNanos();
           return restoreIfAny(shard, endNanos)
               .thenCompose(restored ->
                   restored
-                      ? completedFuture(members)
-                      : override(shard, members, new Deadline(context.loop())));
+                      ? completedFuture(new Overridden(members, /* isRestored= */ true))
+                      : override(shard, members, new Deadline(context.loop()))
+                          .thenApply(Overridden::by));
         });
   }
 

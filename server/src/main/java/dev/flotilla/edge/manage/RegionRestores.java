@@ -50,7 +50,8 @@ public final class RegionRestores {
   }
 
   /** Gives the shards that now wait for {@link Fleet#restore}. It can be repeated. */
-  public CompletableFuture<List<Integer>> begin(String region, String to, Deadline deadline) {
+  public CompletableFuture<List<Integer>> begin(
+      String region, String to, boolean acceptOlder, Deadline deadline) {
     if (region.equals(to)) {
       throw Code.BAD_REQUEST.because("\"to\" must name another region");
     }
@@ -70,7 +71,7 @@ public final class RegionRestores {
           return Futures.all(outside)
               .thenApply(_ -> outside.stream().map(CompletableFuture::join).toList());
         })
-        .thenCompose(outside -> checkBackup(outside, heirs))
+        .thenCompose(outside -> checkBackup(outside, heirs, acceptOlder))
         .thenCompose(_ -> sequencer.call(FleetCalls.REHOME, order, new Deadline(context.loop())))
         .thenApply(Rehomed::getEmptyShardsList);
   }
@@ -122,12 +123,13 @@ public final class RegionRestores {
   }
 
   /** A shard goes on from a copy outside the region if there is one, and else from the backup. */
-  private CompletableFuture<Void> checkBackup(List<Copies> outside, List<String> heirs) {
+  private CompletableFuture<Void> checkBackup(
+      List<Copies> outside, List<String> heirs, boolean acceptOlder) {
     List<Placement> loaded =
         outside.stream().filter(Copies::areAllEmpty).map(Copies::placement).toList();
     return Futures.all(
             Stream.concat(
-                    Stream.of(backup.checkCanLoad(loaded, heirs)),
+                    Stream.of(backup.checkCanLoad(loaded, heirs, acceptOlder)),
                     outside.stream()
                         .filter(it -> !it.areAllEmpty())
                         .map(backup::checkHasNoMoreThan))

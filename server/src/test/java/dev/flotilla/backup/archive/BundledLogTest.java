@@ -37,13 +37,27 @@ class BundledLogTest {
   }
 
   @Test
-  void sectionsCountOnlyThroughPointer() {
+  void sectionsCountThoughTheirPointerIsLost() {
     bundle();
     assertRestoresAll();
     assertThat(faults()).isEmpty();
 
     store.names("/pointers/").forEach(store.objects::remove);
-    assertThat(archive.latest().completeMillis()).isEqualTo(10);
+    assertRestoresAll();
+    bundles.sweep(Long.MAX_VALUE, 0);
+    assertThat(store.names("/bundles/")).isEmpty();
+    assertRestoresAll();
+  }
+
+  @Test
+  void theSweepKeepsABundleThatItCannotReadForLonger() {
+    bundle();
+    store.objects.put(store.names("/bundles/").getFirst(), new byte[0]);
+
+    bundles.sweep(Long.MAX_VALUE, 0);
+    assertThat(store.names("/bundles/")).hasSize(1);
+    bundles.sweep(Long.MAX_VALUE, Long.MAX_VALUE);
+    assertThat(store.names("/bundles/")).isEmpty();
   }
 
   /** Everything is settled and deleted between two requests of one reader. */
@@ -69,7 +83,7 @@ class BundledLogTest {
   void theSweepCopiesWhatCountsBeforeItDeletes() {
     bundle();
     bundles.put(WRITER + 1, 0, List.of(section(3, 9, 90)));
-    bundles.sweep(Long.MAX_VALUE);
+    bundles.sweep(Long.MAX_VALUE, 0);
 
     assertThat(store.names("/bundles/")).isEmpty();
     assertRestoresAll();

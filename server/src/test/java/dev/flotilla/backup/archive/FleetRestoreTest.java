@@ -253,7 +253,7 @@ class FleetRestoreTest {
     WithinCatalog allowed = new WithinCatalog(cut, shard);
     long index = snapshot.index();
     for (Archive.Logged logged :
-        archive.entries(archive.latestFrom(snapshot, List.of())).toList()) {
+        archive.entries(new PlacedSnapshot(archive, snapshot, List.of()).latest()).toList()) {
       ByteString command = allowed.apply(Restoration.commandOf(logged.bytes()));
       if (!command.isEmpty()) {
         replay.apply(++index, command);

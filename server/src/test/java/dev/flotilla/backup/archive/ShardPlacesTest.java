@@ -89,6 +89,30 @@ class ShardPlacesTest {
     assertThat(places.snapshots().findFirst().orElseThrow().latest().end().term()).isEqualTo(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void placesAreFoundThoughTheirLastNotesAreLost(int lost) {
+    lead("america", 1);
+    lead("eu-west", 2);
+    lead("asia", 3);
+    main.names("/places/").reversed().stream().limit(lost).forEach(main.objects::remove);
+
+    assertThat(backup.shard(1000).store()).isSameAs(asia);
+    assertThat(places.snapshots().map(it -> it.point().term()).distinct())
+        .containsExactly(3L, 2L, 1L);
+  }
+
+  @Test
+  void withNoNoteEveryPlaceMustAnswer() {
+    lead("america", 1);
+    lead("asia", 2);
+    main.names("/places/").forEach(main.objects::remove);
+    asia.isDown = true;
+
+    assertThatThrownBy(() -> backup.shard(1000)).hasMessageContaining("the region asia fails");
+    assertThat(backup.searchingWhatAnswers().shard(1000).store()).isSameAs(main);
+  }
+
   @Test
   void twoRegionsMayShareAStore() {
     lead("eu-west", 1);

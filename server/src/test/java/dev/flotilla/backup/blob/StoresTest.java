@@ -17,6 +17,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.time.Duration;
@@ -26,6 +27,7 @@ import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -254,10 +256,80 @@ class StoresTest {
   }
 
   @Test
+  void aPurgeDeletesOldHiddenVersionsBeforeTheirMarkersAndWarnsUntilItHas() {
+    String first =
+        "<IsTruncated>true</IsTruncated><NextKeyMarker>b</NextKeyMarker>"
+            + "<NextVersionIdMarker>b-marker</NextVersionIdMarker>"
+            + version("Version", "a", "a-live", true, 2000)
+            + version("Version", "a", "a-old", false, 2000)
+            + version("DeleteMarker", "b", "b-marker", true, 2000);
+    String second =
+        "<IsTruncated>false</IsTruncated>"
+            + version("Version", "b", "b-old", false, 2000)
+            + version("DeleteMarker", "c", "c-marker", true, 2020)
+            + version("Version", "c", "c-young", false, 2020);
+    AtomicBoolean isLocked = new AtomicBoolean(true);
+    List<String> deletes = new CopyOnWriteArrayList<>();
+    S3Store store =
+        bucket(exchange -> {
+          String query = exchange.getRequestURI().getQuery();
+          if (exchange.getRequestMethod().equals("GET")) {
+            String page = query.contains("key-marker") ? second : first;
+            answer(exchange, "<ListVersionsResult>" + page + "</ListVersionsResult>");
+          } else if (isLocked.get()) {
+            refuse(exchange, 403, "AccessDenied");
+          } else {
+            deletes.add(query);
+            answer(exchange, "");
+          }
+        });
+    long before = Instant.parse("2010-01-01T00:00:00Z").toEpochMilli();
+
+    assertThatThrownBy(() -> store.purge("fleet", before)).hasMessageContaining("403");
+    assertThat(store.warning().orElseThrow()).contains("keeps the versions");
+
+    isLocked.set(false);
+    store.purge("fleet", before);
+    assertThat(deletes).containsExactly("versionId=a-old", "versionId=b-old", "versionId=b-marker");
+    assertThat(store.warning()).isEmpty();
+  }
+
+  private static String version(String kind, String key, String id, boolean isLatest, int year) {
+    return ("<%s><Key>%s</Key><VersionId>%s</VersionId><IsLatest>%s</IsLatest>"
+            + "<LastModified>%s-01-01T00:00:00.000Z</LastModified></%s>")
+        .formatted(kind, key, id, isLatest, year, kind);
+  }
+
+  @Test
+  void aBucketWithNoSignOfVersionsNeedNotListThem() {
+    S3Store store = bucket(exchange -> refuse(exchange, 403, "AccessDenied"));
+
+    assertThatThrownBy(() -> store.purge("fleet", 0)).hasMessageContaining("403");
+    assertThat(store.warning()).isEmpty();
+  }
+
+  @Test
+  void aFailedPutLeavesNoDraftAndThatOfACrashIsPurged(@TempDir Path root) throws IOException {
+    FolderStore store = new FolderStore(root, null);
+    Path log = root.resolve("fleet/shard-1000/log");
+    Files.createDirectories(log.resolve("in-the-way/of-the-move"));
+    assertThatThrownBy(() -> store.put("fleet/shard-1000/log", "in-the-way", new byte[1]))
+        .hasMessageContaining("the backup folder failed");
+    for (String old : List.of(".draft1", "object")) {
+      Files.setLastModifiedTime(Files.createFile(log.resolve(old)), FileTime.fromMillis(1_000));
+    }
+    Files.createFile(log.resolve(".draft2"));
+
+    store.purge("fleet", 2_000);
+
+    assertThat(log.toFile().list()).containsExactlyInAnyOrder(".draft2", "in-the-way", "object");
+  }
+
+  @Test
   void aLongJobOutlastsRefusalsOnlyOnceTheBucketHasAnswered() {
     AtomicInteger refusals = new AtomicInteger(Integer.MAX_VALUE);
     BlobStore store =
-        PatientStore.of(
+        PatientStore.forJob(
             bucket(exchange -> {
               if (refusals.getAndDecrement() > 0) {
                 refuse(exchange, 503, "Unwell");
@@ -265,7 +337,8 @@ class StoresTest {
                 answer(exchange, "content");
               }
             }),
-            new RealThreads());
+            new RealThreads(),
+            _ -> List.of());
     assertThatThrownBy(() -> store.get("log", "a")).hasMessageContaining("503");
     refusals.set(0);
     store.get("log", "a");

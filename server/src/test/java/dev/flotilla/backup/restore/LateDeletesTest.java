@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import dev.flotilla.backup.ArchivedLog;
 import dev.flotilla.backup.MemoryBlobs;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.OwedRecoveries.Owed;
 import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.restore.LateDeletes.Deleted;
 import dev.flotilla.pages.CommitWriter;
@@ -16,6 +17,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.wire.backup.Manifest;
 import dev.flotilla.wire.backup.Part;
 import dev.flotilla.wire.catalog.Account;
+import dev.flotilla.wire.catalog.AccountState;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.catalog.Group;
@@ -190,9 +192,63 @@ class LateDeletesTest {
     catalog.mark(71_000);
     delete(later, 75_000);
 
-    assertThat(deleted(LostSpan.ofShards(List.of(B), List.of(backup), "fleet").getFirst()))
+    assertThat(deleted(spansOfRestoreOf(B).getFirst()))
         .map(it -> it.database().getName())
         .containsExactly("soon");
+  }
+
+  @Test
+  void organizationsDeleteCountsForItsDatabasesHoweverLateTheyGo() {
+    delete(create("early", 2_000), 3_000);
+    Database soon = create("soon", 4_000);
+    Database late = create("late", 4_000);
+    Database unheard = create("unheard", 4_000);
+    create("still-there", 4_000);
+    Database others = create(Database.newBuilder().setName("others").setAccount(2), 4_000);
+    endShardsAt(10_000);
+    Account.Builder closed = Account.newBuilder().setId(1).setSlug("acme");
+    append(11_000, Entry.newBuilder().setAccount(closed.setState(AccountState.DELETING)));
+    follow(delete(soon, 12_000), 12_000);
+    catalog.mark(71_000);
+    follow(delete(late, 200_000), 200_000);
+    delete(others, 200_000);
+    // The shard's backup has this delete before the catalog's does.
+    follow(numbered(Entry.newBuilder().setShard(A).setDatabaseDeleted(unheard), 1), 201_000);
+
+    assertThat(recovered(spansOfRestoreOf(B).getFirst()))
+        .containsExactlyInAnyOrder(
+            "acme/soon at 4000",
+            "acme/late at 4000",
+            "acme/unheard at 4000",
+            "acme/still-there at 4000");
+  }
+
+  @Test
+  void restoresOfOneTimeShareASpanAndOthersDoNot() {
+    List<Owed> owed =
+        List.of(
+            new Owed(900_000, A, "fleet"),
+            new Owed(10_000, B, "fleet"),
+            new Owed(12_000, A, "fleet"),
+            new Owed(5_000, B, "lost-fleet"));
+    owed.forEach(backup.owedRecoveries()::add);
+
+    assertThat(LostSpan.of(backup.owedRecoveries().list(), "fleet"))
+        .containsExactly(
+            new LostSpan("fleet", List.of(A, B), 10_000, 72_000),
+            new LostSpan("fleet", List.of(A), 900_000, 960_000),
+            new LostSpan("lost-fleet", List.of(B), 5_000, Long.MAX_VALUE));
+  }
+
+  @Test
+  void stateFromBeforeAGapDoesNotPassForTheLast() {
+    Database source = create("source", 2_000);
+    write(source, 2, 3_000);
+    store.objects.remove(store.names("1000/log/").getLast());
+    endShardsAt(20_000);
+    delete(source, 21_000);
+
+    assertThat(recovered()).containsExactly("source is unreadable");
   }
 
   @Test
@@ -206,6 +262,10 @@ class LateDeletesTest {
   }
 
   private List<String> recovered() {
+    return recovered(span());
+  }
+
+  private List<String> recovered(LostSpan span) {
     List<String> found = new ArrayList<>();
     var listener =
         new LastStates.Listener() {
@@ -223,12 +283,19 @@ class LateDeletesTest {
           }
         };
     Present lostFleet = new Present(backup, _ -> Optional.of(Position.getDefaultInstance()));
-    new LastStates(backup, lostFleet, folder, listener).write(deleted(span()));
+    new LastStates(backup, lostFleet, folder, /* takesLess= */ false, listener)
+        .write(deleted(span));
     return found;
   }
 
+  private List<LostSpan> spansOfRestoreOf(int shard) {
+    long end = LostSpan.endOf(backup, backup.shard(shard).latest());
+    backup.owedRecoveries().add(new Owed(end, shard, "fleet"));
+    return LostSpan.of(backup.owedRecoveries().list(), "fleet");
+  }
+
   private LostSpan span() {
-    return LostSpan.ofFleet(backup).getFirst();
+    return LostSpan.ofFleet(backup, /* areNoted= */ false).getFirst();
   }
 
   private List<Deleted> deleted(LostSpan span) {

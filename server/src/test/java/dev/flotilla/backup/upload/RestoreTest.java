@@ -371,6 +371,23 @@ class RestoreTest {
     assertThat(lastState()).isEqualTo(1_500);
   }
 
+  @Test
+  void snapshotThatIsAheadOfTheLogIsNoGap() throws IOException {
+    Entry deleted = entry(3).setPreviousInShard(2).setDatabaseDeleted(APP).build();
+    catalog.add(5_000, deleted.toByteString());
+    shard.add(5_000, follow(deleted));
+    catalog.index += 2;
+    catalog.snapshot(7_000, ACCOUNT);
+    assertThat(lastState()).isEqualTo(900);
+
+    // Only the log can show what became of a database that the snapshot no longer has.
+    confirmed.put(BackupCalls.CATALOG_LOG, Point.position(1, 4));
+    assertThatThrownBy(this::lastState).hasMessageContaining("reaches only to");
+
+    catalog.mark(9_000);
+    assertThatThrownBy(this::lastState).hasMessageContaining("has a gap");
+  }
+
   private Entry moveToShard1001() {
     Route there = APP.getRoute().toBuilder().setShard(1001).setSequence(3).build();
     Entry started =

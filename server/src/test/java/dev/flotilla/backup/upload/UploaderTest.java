@@ -770,8 +770,8 @@ class UploaderTest {
     }
 
     @Override
-    public void notePlace(Backup backup, Point point) {
-      backup.placesOf(1000).note("region", point);
+    public BooleanSupplier notePlace(Backup backup, Point point) {
+      return backup.placesOf(1000).note("region", point);
     }
 
     private boolean hasAsked;

@@ -63,6 +63,11 @@ public final class FleetBackup implements AutoCloseable {
     return backup;
   }
 
+  /** Nodes use it from their next start. */
+  public void addPlace(String region, boolean isBucket) {
+    regions.put(region, new SimBucket(world, isBucket));
+  }
+
   public List<SimBucket> places() {
     return Stream.concat(Stream.of(main), regions.values().stream()).toList();
   }

@@ -33,7 +33,7 @@ public final class OneShard implements AutoCloseable {
   public final Machine c;
   public final Machine client;
   public final Claims.Api account;
-  private final Database database;
+  public final Database database;
 
   public OneShard() {
     this(GLOBE.boot(1));

@@ -13,6 +13,7 @@ import dev.flotilla.edge.api.route.Fields;
 import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.manage.Accounts;
+import dev.flotilla.edge.manage.Fleet.Overridden;
 import dev.flotilla.edge.manage.Management;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Account;
@@ -47,7 +48,8 @@ public final class OperatorApi {
 
   record RestoreConsent(@Nullable Boolean acceptDataLoss, @Nullable Boolean acceptOlder) {}
 
-  record RegionConsent(String to, @Nullable Boolean acceptDataLoss) {}
+  record RegionConsent(
+      String to, @Nullable Boolean acceptDataLoss, @Nullable Boolean acceptOlder) {}
 
   private static final String RESTORE_RISK = "a restore loses the writes that the backup lacks";
   private static final String ACCOUNT = ADMIN + "/organizations/{org}";
@@ -155,12 +157,15 @@ public final class OperatorApi {
             call,
             body.acceptDataLoss(),
             "an override loses the writes that only the absent members hold");
-    CompletableFuture<List<String>> overridden =
+    CompletableFuture<Overridden> overridden =
         Boolean.TRUE.equals(body.discardBackup())
-            ? management.fleet().override(shard, call.deadline())
+            ? management.fleet().override(shard, call.deadline()).thenApply(Overridden::by)
             : management.fleet().overrideOrRestore(shard, call.deadline());
-    return overridden.thenApply(
-        members -> ApiJson.object().put("shard", shard).putPOJO("members", members));
+    return overridden.thenApply(it ->
+        ApiJson.object()
+            .put("shard", shard)
+            .putPOJO("members", it.members())
+            .put("restored", it.isRestored()));
   }
 
   private CompletableFuture<?> restore(ApiCall call, RestoreConsent body) {
@@ -176,14 +181,16 @@ public final class OperatorApi {
                 .put("total_bytes", loading.getTotalBytes())
                 .put(
                     "as_of",
-                    loading.getAsOfMillis() == 0 ? null : Views.time(loading.getAsOfMillis())));
+                    loading.getAsOfMillis() == 0 ? null : Views.time(loading.getAsOfMillis()))
+                .putPOJO("missing", List.copyOf(loading.getMissingList())));
   }
 
   private CompletableFuture<?> restoreRegion(ApiCall call, RegionConsent body) {
     checkAccepted(body.acceptDataLoss(), RESTORE_RISK);
     return management
         .regionRestores()
-        .begin(call.get("region"), body.to(), call.deadline())
+        .begin(
+            call.get("region"), body.to(), Boolean.TRUE.equals(body.acceptOlder()), call.deadline())
         .thenApply(shards -> ApiJson.object().putPOJO("shards", List.copyOf(shards)));
   }
 

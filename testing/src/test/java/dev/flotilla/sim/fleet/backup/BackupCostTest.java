@@ -55,8 +55,9 @@ class BackupCostTest {
     world.runFor(Duration.ofSeconds(40));
     assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 6);
 
+    // A bundle with entries is followed by one with their marks, which takes a put and a delete.
     demand.start(0, 20);
-    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 8);
+    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 10);
     assertThat(backup.main.objects().names("/bundles/")).hasSizeLessThan(HOSTS * 10);
   }
 

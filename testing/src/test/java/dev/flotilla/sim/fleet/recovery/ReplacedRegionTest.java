@@ -45,7 +45,11 @@ class ReplacedRegionTest {
     link("site-5-a", "site-8-a");
     world.runFor(ofSeconds(20));
 
-    var restore = outside.management().regionRestores().begin("region-3", "region-2", now());
+    var restore =
+        outside
+            .management()
+            .regionRestores()
+            .begin("region-3", "region-2", /* acceptOlder= */ false, now());
 
     assertThat(world.awaitFailure(restore)).hasMessageContaining("site-8-a still answers site-5-a");
     world.await(Demand.write(inside, database));
