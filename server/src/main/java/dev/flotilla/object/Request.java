@@ -219,17 +219,14 @@ final class Request {
 
   /**
    * How much its tenant may hold in connections that wait, if this request's is to grow. Others may
-   * be waiting for a transaction, so that has room when new ones have none. Null if the request is
-   * half done, and so cannot be refused.
+   * be waiting for a transaction, so that has room when new ones have none. So has a request that
+   * is half done, since it cannot be refused cleanly.
    */
-  @Nullable FairShare shareOfConnections() {
-    if (hasWritten()) {
-      return null;
-    }
+  FairShare shareOfConnections() {
     if (isRestartable()) {
       return FairShare.HALF;
     }
-    return connection.isWriting() ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS;
+    return connection.isWriting() || hasWritten() ? FairShare.THREE_QUARTERS : FairShare.TWO_THIRDS;
   }
 
   /** The request has no time left to begin afresh. */

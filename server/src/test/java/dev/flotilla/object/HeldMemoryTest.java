@@ -121,6 +121,48 @@ class HeldMemoryTest extends OneDatabase {
   }
 
   @Test
+  void aHalfDoneRequestThatHasNoRoomToWaitAnswersWithWhatItHasDone() {
+    rig.run(database, "CREATE TABLE wide(%s)".formatted("c".repeat(300_000)));
+    rig.statementMemory.overdraw(Tenant.of(9), rig.statementMemory.free() - 40 * MIB);
+    List<String> statements = new ArrayList<>(List.of(INSERT, LONG_READ, INSERT));
+    IntStream.range(0, 6)
+        .forEach(i -> statements.add("CREATE TEMP TABLE s%s AS SELECT * FROM wide".formatted(i)));
+    statements.addAll(List.of(LONG_READ, INSERT));
+    AtomicLong peakBytes = new AtomicLong();
+    world.checkAlways(() -> peakBytes.accumulateAndGet(gauge("kept"), Math::max));
+
+    List<Answer> answers =
+        Stream.generate(() -> rig.send(rig.query(database, statements.toArray(String[]::new))))
+            .limit(16)
+            .toList()
+            .stream()
+            .map(world::await)
+            .toList();
+
+    assertThat(peakBytes).hasValueLessThan(32 * MIB);
+    assertThat(answers.stream().flatMap(it -> it.getResultsList().stream()))
+        .filteredOn(StreamResult::hasError)
+        .isNotEmpty()
+        .allMatch(it -> it.getError().getCode().equals("SQLITE_INTERRUPT"));
+    assertThat(rig.number(database, COUNT))
+        .isEqualTo(
+            answers.stream()
+                .flatMap(it -> it.getResultsList().stream())
+                .mapToLong(it -> it.getOk().getExecute().getResult().getAffectedRowCount())
+                .sum());
+  }
+
+  @Test
+  void anAccountThatKeepsNothingBeginsThoughOthersHaveOverdrawn() {
+    rig.statementMemory.overdraw(Tenant.of(9), 2 * rig.statementMemory.free());
+
+    String baton = rig.run(rig.open(database, "BEGIN", INSERT)).getBaton();
+    rig.run(rig.query(database, "COMMIT").setBaton(baton));
+
+    assertThat(rig.number(database, COUNT)).isOne();
+  }
+
+  @Test
   void idleStreamsWithEmptyTextsKeepLittleMoreThanTheyClaim() {
     Query.Builder texts = Query.newBuilder();
     IntStream.range(0, 1_000)

@@ -15,6 +15,15 @@ import dev.flotilla.limits.Tenant;
 final class KeptConnections {
   private static final Tenant ALL = Tenant.of(0);
 
+  /** An account has room for a few usual connections, whatever others have overdrawn. */
+  private static final long MODEST_BYTES = 1 << 20;
+
+  /** A database that keeps no more, which is one connection of any size, has the largest share. */
+  private static final long QUIET_BYTES = 10 << 20;
+
+  /** What the long turns of one database's workers can overdraw, which its siblings pass. */
+  private static final long OVERDRAFT_BYTES = 256 << 20;
+
   private final FairPool statements;
   private final Holdings kept = new Holdings();
 
@@ -23,7 +32,12 @@ final class KeptConnections {
   }
 
   boolean hasRoom(Tenant tenant, long moreBytes, FairShare share) {
-    return share.allows(kept.countedFor(tenant) + moreBytes, statements.free() - moreBytes);
+    long free = statements.free() - moreBytes;
+    long ofAccount = kept.heldBy(tenant.account()) + moreBytes;
+    return share.allows(kept.countedFor(tenant) + moreBytes, free)
+        || ofAccount <= MODEST_BYTES
+        || (kept.heldBy(tenant) + moreBytes <= QUIET_BYTES
+            && FairShare.SEVEN_EIGHTHS.allows(ofAccount, free + OVERDRAFT_BYTES));
   }
 
   /** Negative to give it back. */

@@ -234,8 +234,7 @@ public final class ReadWriteSession implements Backing {
    * would take the tenant past its share.
    */
   public boolean tryKeep(FairShare share) {
-    long bytes = session.undrawnBytes();
-    boolean fits = bytes <= keptBeforeTurn || kept.hasRoom(tenant(), bytes - keptBytes, share);
+    boolean fits = hasRoomToKeep(share);
     if (!fits) {
       session.reset();
     }
@@ -243,7 +242,12 @@ public final class ReadWriteSession implements Backing {
     return fits;
   }
 
-  /** The same, for one that cannot be refused. */
+  public boolean hasRoomToKeep(FairShare share) {
+    long bytes = session.undrawnBytes();
+    return bytes <= keptBeforeTurn || kept.hasRoom(tenant(), bytes - keptBytes, share);
+  }
+
+  /** Charges for a connection that cannot be refused. */
   public void keep() {
     setKeptBytes(session.undrawnBytes());
   }
