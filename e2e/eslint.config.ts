@@ -27,9 +27,17 @@ export default defineConfig(
     extends: [typescript.configs.disableTypeChecked],
     languageOptions: {
       globals: Object.fromEntries(
-        ["AbortSignal", "Buffer", "URL", "console", "fetch", "process", "setTimeout"].map(
-          (name) => [name, "readonly"],
-        ),
+        [
+          "AbortSignal",
+          "Buffer",
+          "Headers",
+          "URL",
+          "console",
+          "fetch",
+          "performance",
+          "process",
+          "setTimeout",
+        ].map((name) => [name, "readonly"]),
       ),
     },
   },

@@ -10,13 +10,13 @@ export const CONTROL = process.argv.includes("--control");
 export const sleep = (ms) => new Promise((done) => setTimeout(done, ms));
 
 /** One HTTP call. A status of 0 means that no answer came. */
-export async function call(url, token, method, body, { headers } = {}) {
+export async function call(url, token, method, body, { headers, timeoutMs = 40000 } = {}) {
   try {
     const res = await fetch(url, {
       method,
       headers: { authorization: `Bearer ${token}`, "content-type": "application/json", ...headers },
       body: JSON.stringify(body),
-      signal: AbortSignal.timeout(40000),
+      signal: AbortSignal.timeout(timeoutMs),
     });
     return { status: res.status, ok: res.ok, json: await res.json().catch(() => null) };
   } catch (e) {
@@ -43,11 +43,12 @@ function startOf(pid) {
     return null;
   }
 }
-function remember(pid) {
+export function remember(pid) {
   starts.set(pid, startOf(pid));
   return pid;
 }
-const runs = ({ pid }) => startOf(pid) !== null && startOf(pid) === starts.get(pid);
+export const isAlive = (pid) => startOf(pid) !== null && startOf(pid) === starts.get(pid);
+const runs = ({ pid }) => isAlive(pid);
 
 class Cluster {
   constructor(dir) {

@@ -7,7 +7,7 @@ import { availableParallelism, tmpdir } from "node:os";
 import { basename, join } from "node:path";
 import { describe, it } from "node:test";
 
-const LIMIT_SECONDS = 200;
+const LIMIT_SECONDS = Number(process.env.LIMIT_SECONDS ?? 200);
 // Most scripts wait for most of their time, so more fit than in the end-to-end tests.
 const JOBS = Number(process.env.JOBS ?? Math.ceil(availableParallelism() / 2));
 
