@@ -90,14 +90,17 @@ public final class Statement implements AutoCloseable {
     // Resetting a write zeroes changes(), even if it was only explained.
     connection.keepingLastChange(() -> {
       connection.enter();
-      connection.check(api.stmtExplain.call(handle, 1));
       try {
+        // It may compile again. If that fails, SQLite still turns the listing on, for a program
+        // that
+        // has too few registers for it, and the next step would write past them.
+        connection.check(api.stmtExplain.call(handle, 1));
         while (step() == Step.ROW) {
           action.accept(current);
         }
       } finally {
         api.reset.call(handle);
-        // This way it never compiles again, and so cannot fail.
+        // This turns the listing off even if it fails.
         api.stmtExplain.call(handle, 0);
       }
     });

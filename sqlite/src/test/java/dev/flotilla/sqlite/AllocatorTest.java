@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.flotilla.sqlite.action.Action;
 import dev.flotilla.sqlite.file.MemoryFile;
 import dev.flotilla.sqlite.file.VfsFile;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -78,11 +79,26 @@ class AllocatorTest {
     CompletableFuture.runAsync(work, task -> new Thread(task).start()).join();
   }
 
+  @Test
+  void aListingThatFailsToCompileLeavesTheStatementAsItWas() {
+    try (Connection connection = openFilled();
+        Statement small = connection.prepare("SELECT 7")) {
+      counter.allows = false;
+      assertThatThrownBy(() -> small.forEachInstruction(_ -> {}))
+          .hasMessageContaining("not authorized");
+      counter.allows = true;
+
+      assertThat(small.isExplain()).isFalse();
+      assertThat(small.textRows()).containsExactly(List.of("7"));
+    }
+  }
+
   private static final class Counter implements Supervisor {
     private final MemoryFile file = new MemoryFile();
     long limit = Long.MAX_VALUE;
     long bytes;
     int allocations;
+    boolean allows = true;
 
     int take() {
       int taken = allocations;
@@ -102,7 +118,7 @@ class AllocatorTest {
 
     @Override
     public boolean authorize(Action action, String subject, String detail, String schema) {
-      return true;
+      return allows;
     }
 
     @Override

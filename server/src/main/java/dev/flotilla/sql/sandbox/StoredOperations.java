@@ -8,6 +8,7 @@ import dev.flotilla.sqlite.SqlFunction;
 import dev.flotilla.sqlite.Statement;
 import dev.flotilla.sqlite.error.SqliteException;
 import dev.flotilla.sqlite.program.EarlyCalls;
+import java.util.regex.Pattern;
 
 /** What a host knows of stored operations. An edge runs them as ordinary statements. */
 public final class StoredOperations {
@@ -27,11 +28,16 @@ public final class StoredOperations {
   static final SqlFunction REQUIRE =
       ScalarFunction.directOnly("require", 2, StoredOperations::require);
 
+  /** It spares other statements the look at their programs. */
+  private static final Pattern LEAVES_ROWS_OUT = Pattern.compile("(?i)limit|except|intersect");
+
   private StoredOperations() {}
 
   /** Throws {@link #MISPLACED} if that is to replace a statement's error. It resets a query. */
   public static void checkPlace(SqliteException error, Statement failed) {
-    if (String.valueOf(error.getMessage()).startsWith(UNMET) && failed.isReadOnly()) {
+    if (String.valueOf(error.getMessage()).startsWith(UNMET)
+        && failed.isReadOnly()
+        && LEAVES_ROWS_OUT.matcher(failed.sql()).find()) {
       failed.reset();
       if (EarlyCalls.areIn(failed, "require")) {
         throw SqlFailure.Code.SQLITE_ERROR.because(MISPLACED);
