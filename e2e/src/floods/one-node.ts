@@ -163,6 +163,23 @@ export async function floodOneNode(guard: Guard): Promise<void> {
       });
     }));
 
+  it("slow pulls of a replica whose schema needs a large patch", () => {
+    const trigger = (i: number) =>
+      `CREATE TRIGGER g${i} AFTER INSERT ON t BEGIN SELECT '${"x".repeat(3000)}'; END;`;
+    const script = `CREATE VIRTUAL TABLE f USING fts5(v); ${TABLE}; CREATE TABLE u (v);
+      ${"INSERT INTO u VALUES (randomblob(2000000));".repeat(8)}
+      BEGIN; ${Array.from({ length: 1000 }, (_, i) => trigger(i)).join("")} COMMIT`;
+    return floodOne(script, SMALL_MIB, (heavy) => {
+      const path = `${new URL(heavy.url()).pathname}pull-updates`;
+      const head = `POST ${path} HTTP/1.1\r\nAuthorization: Bearer ${heavy.token}\r\n\r\n`;
+      return inTurn(120, 4, async () => {
+        const raw = await Raw.open(heavy.url());
+        await keep(raw, head, "\r\n\r\n");
+        raw.socket.pause();
+      });
+    });
+  });
+
   // The rest come last, since a node with the small budget could not replay their logs.
   it("transactions on a large schema that wait for the write lock", () => {
     const columns = Array.from({ length: 20 }, (_, i) => `column_number_${i} TEXT DEFAULT ''`);

@@ -10,4 +10,9 @@ public interface Pieces {
 
   /** Call it once, whether or not the end was reached. */
   default void close() {}
+
+  /** What it keeps of the heap until it is closed, beside the pieces that are on their way. */
+  default int keptBytes() {
+    return 0;
+  }
 }

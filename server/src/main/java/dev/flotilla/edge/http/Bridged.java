@@ -46,6 +46,7 @@ public final class Bridged {
   private static final class FarPieces implements Pieces {
     private final Bridge bridge;
     private final Pieces far;
+    private final int keptBytes;
 
     /** Written on the far loop, before the piece that it follows crosses back. */
     private boolean more;
@@ -54,6 +55,12 @@ public final class Bridged {
       this.bridge = bridge;
       this.far = far;
       this.more = far.hasNext();
+      this.keptBytes = far.keptBytes();
+    }
+
+    @Override
+    public int keptBytes() {
+      return keptBytes;
     }
 
     @Override

@@ -11,6 +11,7 @@ import dev.flotilla.limits.Tenant;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.runtime.Pieces;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.DateFormatter;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -315,7 +316,30 @@ final class Exchange {
     return refuser == null ? Response.of(failure) : refuser.refuse(start, failure);
   }
 
+  /** A streamed answer's source is charged until its client has taken the last piece. */
   private void send(Response response) {
+    Pieces rest = response.rest();
+    int keptBytes = rest == null ? 0 : rest.keptBytes();
+    if (rest == null || keptBytes == 0) {
+      respond(response, () -> {});
+      return;
+    }
+    Budget budget = server.service().budget();
+    Tenant tenant = connection.tab.tenant().orElse(Budget.NOBODY);
+    try {
+      budget.checkRoomForAnswer(tenant, keptBytes);
+    } catch (Failure noRoom) {
+      rest.close();
+      // Nothing has changed, and an embedded replica tries again only after a 5xx.
+      send(Response.of(Code.UNAVAILABLE.because("this edge holds too many large downloads")));
+      return;
+    }
+    budget.holdAnswer(tenant, keptBytes);
+    connection.tab.add(keptBytes);
+    respond(response, () -> budget.releaseAnswer(tenant, keptBytes));
+  }
+
+  private void respond(Response response, Runnable onEnded) {
     responding = true;
     connection.tab.add(response.lengthBytes());
     server.countResponse(response.status());
@@ -342,6 +366,7 @@ final class Exchange {
     ResponseWriter.send(server.service().budget(), connection, response, request.wantsBody())
         .whenComplete((_, thrown) -> {
           sent = true;
+          onEnded.run();
           if (thrown != null) {
             stopReading();
           } else {

@@ -3,6 +3,7 @@ package dev.flotilla.edge.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.protobuf.MessageLite;
 import dev.flotilla.auth.Claims;
 import dev.flotilla.auth.Tokens;
 import dev.flotilla.edge.http.HangUpCheck;
@@ -265,7 +266,17 @@ public final class Queries {
   /** Takes a call to the object that {@code access} leads to. See {@link Locator#call}. */
   public <T> CompletableFuture<T> onObject(
       Access access, Function<Route, CompletableFuture<T>> attempt) {
-    return checkToken(access).thenCompose(_ -> locate(access, attempt));
+    return checkToken(access)
+        .thenCompose(_ -> locate(access, attempt))
+        .thenApply(answer -> {
+          if (answer instanceof MessageLite message) {
+            deliveries
+                .context
+                .memoryGuard()
+                .noteReceived(access.tenant(), message.getSerializedSize());
+          }
+          return answer;
+        });
   }
 
   /** The same, for each of a transfer's calls. */

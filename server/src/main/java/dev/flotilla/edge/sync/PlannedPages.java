@@ -40,6 +40,12 @@ public abstract class PlannedPages implements Pieces {
     pages.close();
   }
 
+  /** A plan may have a number for every page, and a patch of the whole schema. */
+  @Override
+  public int keptBytes() {
+    return plan.getSerializedSize() + Integer.BYTES * plan.getPagesCount();
+  }
+
   private byte[] encodeAll(byte[] run) {
     Buffer out = new Buffer();
     for (int at = 0; at < run.length; at += Page.BYTES) {

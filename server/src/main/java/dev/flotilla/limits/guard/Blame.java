@@ -29,9 +29,6 @@ record Blame(Set<Tenant> tenants, Set<Long> suspects, Set<Long> accounts, boolea
   static final Blame NOBODY = new Blame(Set.of(), Set.of(), Set.of(), false);
   static final Blame ALL_THAT_IS_HEAVY = new Blame(Set.of(), Set.of(), Set.of(), true);
 
-  /** An account with less is never blamed. */
-  private static final long MODEST_BYTES = 4 << 20;
-
   /** A load on fewer databases is not spread, even if the account has no other busy one. */
   private static final int SPREAD_DATABASES = 16;
 
@@ -43,8 +40,10 @@ record Blame(Set<Tenant> tenants, Set<Long> suspects, Set<Long> accounts, boolea
   /**
    * Blames the heaviest accounts, and in each the heaviest databases. It blames a whole account if
    * those are most of its busy ones, since its load would only move on to others.
+   *
+   * @param modestBytes an account with less is not blamed
    */
-  static Blame of(Map<Tenant, Long> weights, Set<Tenant> busy) {
+  static Blame of(Map<Tenant, Long> weights, Set<Tenant> busy, long modestBytes) {
     Map<Long, Map<Tenant, Long>> byAccount =
         weights.entrySet().stream()
             .collect(
@@ -58,7 +57,7 @@ record Blame(Set<Tenant> tenants, Set<Long> suspects, Set<Long> accounts, boolea
     ImmutableSet.Builder<Long> accounts = ImmutableSet.builder();
     ImmutableSet.Builder<Tenant> tenants = ImmutableSet.builder();
     for (long account :
-        heaviest(Maps.filterValues(totals, it -> it >= MODEST_BYTES), Long::compare)) {
+        heaviest(Maps.filterValues(totals, it -> it >= modestBytes), Long::compare)) {
       List<Tenant> heavy =
           heaviest(byAccount.getOrDefault(account, Map.of()), comparing(Tenant::database));
       tenants.addAll(heavy);

@@ -85,6 +85,11 @@ public final class MemoryGuard {
     return new MemoryTab(this, probe, tabs);
   }
 
+  /** A peer's answer has come for the tenant. It counts as work that was done for it here. */
+  public void noteReceived(Tenant tenant, int bytes) {
+    tabs.noteWork(tenant, 0, bytes);
+  }
+
   /** Close the result on the same thread. */
   public Work beginWork(Tenant tenant) {
     Work work = new Work(tenant);

@@ -1,6 +1,7 @@
 package dev.flotilla.limits.guard;
 
 import dev.flotilla.limits.Tenant;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,10 @@ public final class MemoryTab {
       tenant = owner;
       add(keptBytes);
     }
+  }
+
+  public Optional<Tenant> tenant() {
+    return Optional.ofNullable(tenant);
   }
 
   /** Whether its holder is to end, for its tenant's load or for its own part in its account's. */

@@ -53,6 +53,11 @@ public final class MemoryWatch {
   /** How far past its critical mark an area may be, with garbage, while it drains. */
   private static final int DRAINING_MARGIN_PERCENT = 10;
 
+  /** An account with less is blamed only as a last resort. */
+  private static final long MODEST_BYTES = 4 << 20;
+
+  private static final long LEAST_BLAMED_BYTES = 512 << 10;
+
   private record Bar(Blame blame, long untilNanos) {}
 
   private final MemoryGuard guard;
@@ -141,12 +146,15 @@ public final class MemoryWatch {
     }
     alarm.onShort(nowNanos);
     count("shortages", alarm.area, 1);
-    // If those with open tabs are barred already, that has not helped.
-    boolean isCauseUnknown = guard.barred.includes(holders);
-    Blame blame = isCauseUnknown ? holders.and(blameByWork(alarm, isUrgent)) : holders;
-    if (wasShort && alarm.isOver(alarm.area.criticalPercent)) {
-      // The load is of too many accounts to name, and the next round may come too late.
-      blame = blame.and(Blame.ALL_THAT_IS_HEAVY);
+    // If those with open tabs are barred already, and do not hold it, that has not helped.
+    boolean isCauseUnknown = guard.barred.includes(holders) && !holdMost(holders, alarm);
+    Blame blame = holders;
+    // The other signs speak of the heap, and say nothing of who has SQLite's memory.
+    if (alarm.area != MemoryArea.SQLITE) {
+      blame = isCauseUnknown ? blame.and(blameByWork(alarm, isUrgent)) : blame;
+      if (wasShort && alarm.isOver(alarm.area.criticalPercent) && !holdMost(holders, alarm)) {
+        blame = blame.and(lastResort(alarm, isCauseUnknown));
+      }
     }
     bar(blame);
     if (isHeap) {
@@ -156,6 +164,22 @@ public final class MemoryWatch {
       guard.ofIdle.forEach(Shedder::start);
     }
     LOG.warn("Memory is short: {}. Barring {}", state(alarm), blame);
+  }
+
+  /** Whether their open tabs come to most of what is in use. */
+  private boolean holdMost(Blame blame, AreaAlarm alarm) {
+    return 2 * Blame.sum(Maps.filterKeys(guard.tabs.open(alarm.area), blame::covers))
+        > alarm.usedBytes();
+  }
+
+  /**
+   * The next round may come too late. Either the load is of too many accounts to name, or it is
+   * held where no tab shows it, and then probably for those who have most open, however light.
+   */
+  private Blame lastResort(AreaAlarm alarm, boolean isCauseUnknown) {
+    return isCauseUnknown && !explains(guard.tabs.openBytes(alarm.area), alarm)
+        ? Blame.ALL_THAT_IS_HEAVY.and(blame(guard.tabs.open(alarm.area), LEAST_BLAMED_BYTES))
+        : Blame.ALL_THAT_IS_HEAVY;
   }
 
   /** Whether those who are barred still hold much, and there is time to wait for that to end. */
@@ -181,7 +205,11 @@ public final class MemoryWatch {
   }
 
   private Blame blame(Map<Tenant, Long> weights) {
-    return Blame.of(weights, guard.tabs.recentWork().keySet());
+    return blame(weights, MODEST_BYTES);
+  }
+
+  private Blame blame(Map<Tenant, Long> weights, long modestBytes) {
+    return Blame.of(weights, guard.tabs.recentWork().keySet(), modestBytes);
   }
 
   private static boolean explains(long bytes, AreaAlarm alarm) {

@@ -11,6 +11,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The heap has 1,024 MiB. */
 class MemoryWatchTest {
@@ -209,6 +211,33 @@ class MemoryWatchTest {
 
     assertThat(List.of(HEAVY, NEIGHBOUR)).filteredOn(guard::bars).containsExactly(HEAVY);
     assertThat(memory.collections()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HEAP", "SQLITE"})
+  void holdersThatCannotBeShedGetNobodyElseBarred(MemoryArea area) {
+    for (int round = 0; round < (area == HEAP ? 14 : 30); round++) {
+      churn(NEIGHBOUR, 100 * MIB);
+      if (area == HEAP) {
+        keep(HEAVY, 70 * MIB);
+      } else {
+        keep(HEAVY, 0).setSqliteBytes(70 * MIB);
+        memory.grow(area, 70 * MIB);
+      }
+      pass(Duration.ofMillis(500));
+    }
+    assertThat(guard.bars(HEAVY)).isTrue();
+    assertThat(keep(NEIGHBOUR, MIB).isBarred()).isFalse();
+  }
+
+  @Test
+  void whatNeitherTabsNorWorkShowIsAtLastBlamedOnWhoHasMostOpen() {
+    for (int i = 0; i < 120 && !guard.bars(HEAVY); i++) {
+      keep(HEAVY, 20 << 10);
+      memory.grow(HEAP, 8 * MIB);
+      pass(Duration.ofMillis(200));
+    }
+    assertThat(List.of(HEAVY, NEIGHBOUR)).filteredOn(guard::bars).containsExactly(HEAVY);
   }
 
   @Test
