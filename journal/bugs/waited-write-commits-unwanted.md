@@ -16,4 +16,8 @@ A commit that was staged for long was not checked for a hang-up either.
 
 A request can also wait before its edge. We paused an edge, sent an update, hung up, and wrote a newer value elsewhere. The edge then resumed and replaced that, over HTTP and over a WebSocket, even with the fix above.
 It read the request before the FIN behind it, and so took it for a prompt one. Epoll reports that FIN with the request, so the edge now notes it first, and such a client is looked for before the commit.
-That costs a write of a client that has only finished sending a round trip to it, with the lock held.
+That costs a write of a client that has only finished sending a round trip to it, with the lock held. A second tester found the same loss meanwhile, with a pause of 0.4 s.
+
+A pause can also fall between epoll's report and the read, for each request of that turn. So a loop that has stood still dates its queries from before that, and the host asks about them.
+
+**What is left.** A hang-up within 100 ms and two round trips of the commit can be missed, and so can one during a stall of up to 250 ms in the middle of a turn. A FIN that is still on its way cannot be seen at all.

@@ -20,7 +20,7 @@ public interface HangUpCheck {
         }
       };
 
-  /** Whether it has sent its FIN already, or that would be stuck behind requests not yet read. */
+  /** Whether it has sent its FIN already, or that could be stuck, or lie unread. */
   boolean isNeeded();
 
   /**
@@ -29,6 +29,34 @@ public interface HangUpCheck {
    */
   default boolean hasSentFin() {
     return false;
+  }
+
+  /** A hang-up after this time may lie unread, since its loop has stood still. */
+  default long noticedUpTo(long nowNanos) {
+    return nowNanos;
+  }
+
+  /**
+   * The same check, for a client that has gone on to a protocol in which it cannot be looked for.
+   */
+  default HangUpCheck withoutLooks() {
+    HangUpCheck whole = this;
+    return new HangUpCheck() {
+      @Override
+      public boolean isNeeded() {
+        return false;
+      }
+
+      @Override
+      public long noticedUpTo(long nowNanos) {
+        return whole.noticedUpTo(nowNanos);
+      }
+
+      @Override
+      public CompletableFuture<Boolean> run() {
+        return completedFuture(true);
+      }
+    };
   }
 
   /**

@@ -34,6 +34,7 @@ final class HangUpProbe {
   /** For a byte to be acknowledged or refused. Other writers may be waiting meanwhile. */
   private static final Duration PATIENCE = Duration.ofMillis(900);
 
+  private static final int TCP_ESTABLISHED = 1;
   private static final int TCP_CLOSE = 7;
 
   private final Loop loop;
@@ -89,6 +90,11 @@ final class HangUpProbe {
 
   static boolean isTaken(ChannelFuture write, EpollSocketChannel socket) {
     return write.isSuccess() && SocketQueues.isAllAcknowledged(socket);
+  }
+
+  /** False once the kernel has the client's FIN, whether or not the loop has heard of it. */
+  static boolean isEstablished(EpollSocketChannel socket) {
+    return socket.isOpen() && socket.tcpInfo().state() == TCP_ESTABLISHED;
   }
 
   private static boolean isReset(EpollSocketChannel socket) {

@@ -23,7 +23,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.channel.unix.UnixChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.ssl.SslCloseCompletionEvent;
@@ -74,7 +73,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
       new HangUpCheck() {
         @Override
         public boolean isNeeded() {
-          return hasSentFin || inputEnded || readingPaused;
+          long nowNanos = server.loop().nanoTime();
+          return hasSentFin || inputEnded || readingPaused || noticedUpTo(nowNanos) != nowNanos;
+        }
+
+        @Override
+        public long noticedUpTo(long nowNanos) {
+          return server.pulse().attentiveAt(nowNanos);
         }
 
         @Override
@@ -654,10 +659,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter
     }
     // A FIN can be stuck only behind bytes that the kernel has no room for.
     boolean wouldShow =
-        !hasSentFin
-            && !inputEnded
-            && channel instanceof UnixChannel socket
-            && SocketQueues.isAllRead(socket);
+        channel instanceof EpollSocketChannel socket
+            && HangUpProbe.isEstablished(socket)
+            && SocketQueues.isAllRead(socket)
+            && !inputEnded;
     return wouldShow ? completedFuture(channel.isActive()) : reserveProbe().check();
   }
 }

@@ -15,7 +15,6 @@ import dev.flotilla.runtime.netty.Transit;
 import io.micrometer.core.instrument.Counter;
 import io.netty.channel.Channel;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
-import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
@@ -101,9 +100,7 @@ public final class HttpServer {
 
   private void add(HttpConnection connection) {
     Channel channel = connection.channel();
-    if (channel instanceof EpollSocketChannel) {
-      pulse.start();
-    }
+    pulse.start();
     connections.add(connection);
     channel
         .config()

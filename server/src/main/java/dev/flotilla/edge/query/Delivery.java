@@ -247,11 +247,11 @@ final class Delivery extends SentQuery {
 
   private void address(String member, long leftNanos) {
     patienceMillis = Math.clamp(NANOSECONDS.toMillis(leftNanos), 0, Integer.MAX_VALUE);
-    sentAt = deliveries.clock.at(deadlineNanos - leftNanos);
     host = member;
     sent = null;
     era = knownEra();
     HangUpCheck check = hangUpCheck();
+    sentAt = deliveries.clock.at(check.noticedUpTo(deadlineNanos - leftNanos));
     isClientInDoubt = hasWaited(leftNanos) ? check.isNeeded() : check.hasSentFin();
     leaderAck = LeaderAck.getDefaultInstance();
   }

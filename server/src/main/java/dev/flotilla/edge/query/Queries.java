@@ -72,8 +72,11 @@ public final class Queries {
     }
 
     public static Caller onWebSocket(BooleanSupplier isOpen) {
-      return new Caller(
-          "", isOpen, HangUpCheck.NONE, OptionalLong.empty(), /* endsWithEdge= */ true);
+      return onWebSocket(isOpen, HangUpCheck.NONE);
+    }
+
+    public static Caller onWebSocket(BooleanSupplier isOpen, HangUpCheck check) {
+      return new Caller("", isOpen, check, OptionalLong.empty(), /* endsWithEdge= */ true);
     }
 
     public Caller withKey(String key) {

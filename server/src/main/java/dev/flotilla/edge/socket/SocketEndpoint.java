@@ -2,6 +2,7 @@ package dev.flotilla.edge.socket;
 
 import com.google.common.base.Ascii;
 import dev.flotilla.edge.ClientLoop;
+import dev.flotilla.edge.http.HangUpCheck;
 import dev.flotilla.edge.http.Occupant;
 import dev.flotilla.edge.http.RequestHead;
 import dev.flotilla.edge.http.Response;
@@ -62,6 +63,7 @@ public final class SocketEndpoint {
     String subprotocol = choose(request.list(HttpHeaderNames.SEC_WEBSOCKET_PROTOCOL));
     Encoding encoding = PROTOBUF.equals(subprotocol) ? new ProtobufEncoding() : new JsonEncoding();
     int maxBytes = context.limits().requestBytes();
+    HangUpCheck check = request.hangUpCheck().withoutLooks();
     return Response.upgrade((channel, head, mover) -> {
       WebSocketDecoderConfig frames =
           WebSocketDecoderConfig.newBuilder().maxFramePayloadLength(maxBytes).build();
@@ -70,7 +72,7 @@ public final class SocketEndpoint {
       // Unlike one of HTTP, a client that has finished sending waits for nothing.
       BooleanSupplier isOpen = () -> channel.isActive() && !channel.hasAttr(Occupant.HAS_SENT_FIN);
       Conversation conversation =
-          new Conversation(clientLoop, address, Queries.Caller.onWebSocket(isOpen));
+          new Conversation(clientLoop, address, Queries.Caller.onWebSocket(isOpen, check));
       return new Socket(clientLoop, channel, encoding, conversation, mover).start();
     });
   }

@@ -192,6 +192,21 @@ class DeliveryTest {
   }
 
   @Test
+  void oneThatALoopReadsAsItWakesIsDatedFromBeforeItsPause() {
+    assertThat(send().receive().status()).isEqualTo(200);
+    Wire wire = rig.connect();
+    rig.world.machine("edge").pause();
+    rig.world.runFor(Duration.ofSeconds(2));
+    rig.world.machine("edge").resume();
+
+    wire.send(Wire.request("POST", "/db/acme/app/v3/pipeline", token, "{\"requests\":[]}"));
+    assertThat(wire.receive().status()).isEqualTo(200);
+
+    long gapNanos = peers.queries.getLast().getSentAt() - peers.queries.getFirst().getSentAt();
+    assertThat(Duration.ofNanos(gapNanos)).isLessThan(Duration.ofMillis(500));
+  }
+
+  @Test
   void anEdgeVouchesForNoGroupTokenOnOldNews() {
     peers.queryTime = Duration.ofSeconds(20);
     Wire wire = sendWith(rig.groupToken(), "DELETE FROM t");
