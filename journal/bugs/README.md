@@ -56,7 +56,7 @@ Some of the files share a cause.
 | [An export claimed a gap just after a snapshot](export-claims-gap.md) | O30 | fixed | `RestoreTest` | It may wait 4 s longer |
 | [One organization's backfill gave other tenants' creates and deletes 504](bulk-writer-starves-disk.md) | A flood takes only its share of a node | open | `e2e/known/long/bulk-writer-starves-disk.mjs` | none |
 | [Reads got 503 when every disk stalled during a hand-back](hand-back-in-stall-stops-reads.md) | Reads go on even when every disk stalls | open | `e2e/known/long/hand-back-in-stall-stops-reads.mjs` | none |
-| [A listing of a program that failed to compile corrupted SQLite's memory, and crashed a host](failed-listing-corrupts-memory.md) | No tenant can stop a node | fixed | `AllocatorTest.aListingThatFailsToCompileLeavesTheStatementAsItWas` | none |
+| [Reading the program of a cached statement could crash a host](failed-listing-corrupts-memory.md) | No tenant can stop a node | fixed | `AllocatorTest` | Such a listing compiles the statement again. |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |

@@ -59,6 +59,9 @@ public final class Statement implements AutoCloseable {
   private long selected;
   private boolean holdsBytes;
 
+  /** Whether its registers may hold values of a run, which only compiling it again clears. */
+  private boolean hasRun;
+
   /** The lengths of the long arguments, by their numbers. */
   private @Nullable Map<Integer, Integer> longArguments;
 
@@ -90,14 +93,17 @@ public final class Statement implements AutoCloseable {
     // Resetting a write zeroes changes(), even if it was only explained.
     connection.keepingLastChange(() -> {
       connection.enter();
+      // A listing takes a blob that a run has left in its ninth register for a list of pointers.
+      if (hasRun && !isExpired()) {
+        connection.expireStatements();
+      }
       try {
-        // It may compile again. If that fails, SQLite still turns the listing on, for a program
-        // that
-        // has too few registers for it, and the next step would write past them.
+        // This may fail to compile, and yet turn the listing on with too few registers for it.
         connection.check(api.stmtExplain.call(handle, 1));
-        while (step() == Step.ROW) {
+        while (nextStep() == Step.ROW) {
           action.accept(current);
         }
+        hasRun = false;
       } finally {
         api.reset.call(handle);
         // This turns the listing off even if it fails.
@@ -173,6 +179,11 @@ public final class Statement implements AutoCloseable {
   }
 
   public Step step() {
+    hasRun = true;
+    return nextStep();
+  }
+
+  private Step nextStep() {
     CallingThread thread = connection.enter();
     int code = (int) api.step.call(handle);
     thread.settleMemory();

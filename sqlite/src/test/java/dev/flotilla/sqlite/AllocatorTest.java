@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.flotilla.sqlite.action.Action;
 import dev.flotilla.sqlite.file.MemoryFile;
 import dev.flotilla.sqlite.file.VfsFile;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -85,12 +86,31 @@ class AllocatorTest {
         Statement small = connection.prepare("SELECT 7")) {
       counter.allows = false;
       assertThatThrownBy(() -> small.forEachInstruction(_ -> {}))
-          .hasMessageContaining("not authorized");
+          .hasStackTraceContaining("not now");
       counter.allows = true;
 
       assertThat(small.isExplain()).isFalse();
       assertThat(small.textRows()).containsExactly(List.of("7"));
     }
+  }
+
+  @Test
+  void aListingAfterARunShowsTheSameProgram() {
+    String blobs = ", x'41414141414141414141414141414141'".repeat(12);
+    try (Connection connection = openFilled();
+        Statement query = connection.prepare("SELECT 1" + blobs)) {
+      List<String> before = opcodes(query);
+      assertThat(query.step()).isEqualTo(Statement.Step.ROW);
+      query.reset();
+
+      assertThat(opcodes(query)).isEqualTo(before);
+    }
+  }
+
+  private static List<String> opcodes(Statement statement) {
+    List<String> opcodes = new ArrayList<>();
+    statement.forEachInstruction(it -> opcodes.add(it.opcode()));
+    return opcodes;
   }
 
   private static final class Counter implements Supervisor {
@@ -118,7 +138,10 @@ class AllocatorTest {
 
     @Override
     public boolean authorize(Action action, String subject, String detail, String schema) {
-      return allows;
+      if (!allows) {
+        throw new IllegalStateException("not now");
+      }
+      return true;
     }
 
     @Override
