@@ -223,6 +223,15 @@ public final class Budget {
     }
   }
 
+  /** For what can wait, or do without. If there is none, slow clients are soon dismissed. */
+  boolean hasRoomForPiece(Tenant tenant, int sizeBytes) {
+    boolean fits = fitsShare(tenant, sizeBytes, /* heldBytes= */ 0);
+    if (!fits) {
+      noteRefusal();
+    }
+    return fits;
+  }
+
   /**
    * A tenant may hold twice what it leaves free, and its only answer may take the rest. {@code
    * heldBytes} of this answer are already held.

@@ -361,6 +361,9 @@ final class Exchange {
     } else if (response.rest() != null && !HttpUtil.isContentLengthSet(response.head())) {
       markEndOfStream(response);
     }
+    if (response.rest() != null) {
+      var _ = response.heldFor(request.admitted);
+    }
     keepAlive &= !server.isStopping() && !response.isEndless();
     HttpUtil.setKeepAlive(response.head().headers(), request.version(), keepAlive);
     ResponseWriter.send(server.service().budget(), connection, response, request.wantsBody())

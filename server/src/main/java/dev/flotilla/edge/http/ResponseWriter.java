@@ -11,15 +11,24 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import java.nio.channels.ClosedChannelException;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Writes one response to a connection, no faster than the client takes it. */
+/**
+ * Writes one response to a connection, no faster than the client takes it. A download's next piece
+ * is fetched only once its tenant has room for it, or thousands of slow ones would each keep one.
+ */
 final class ResponseWriter {
   private static final byte[] NOTHING = {};
   private static final byte[] LINE_END = {'\r', '\n'};
   private static final int SMALL_BYTES = 4 << 10;
+
+  /** What is held for a download's piece while it is being fetched. Few are larger. */
+  private static final int PIECE_BYTES = 512 << 10;
+
+  private static final Duration ROOM_POLL = Duration.ofMillis(50);
 
   private final Budget budget;
   private final HttpConnection connection;
@@ -28,6 +37,7 @@ final class ResponseWriter {
   private final CompletableFuture<Void> sent = new CompletableFuture<>();
 
   private Tenant tenant = Budget.NOBODY;
+  private boolean isEndless;
 
   private ResponseWriter(
       Budget budget, HttpConnection connection, @Nullable Pieces rest, boolean chunked) {
@@ -43,6 +53,7 @@ final class ResponseWriter {
     Pieces rest = response.rest();
     boolean chunked = withBody && HttpUtil.isTransferEncodingChunked(response.head());
     ResponseWriter reply = new ResponseWriter(budget, connection, withBody ? rest : null, chunked);
+    reply.isEndless = response.isEndless();
     byte[] head = encode(response.head());
     Blocks blocks = response.blocks();
     if (withBody && rest == null && blocks == null && response.body().length <= SMALL_BYTES) {
@@ -149,6 +160,9 @@ final class ResponseWriter {
   }
 
   private void hold(long bytes) {
+    if (bytes == 0) {
+      return;
+    }
     if (tenant.equals(Budget.NOBODY)) {
       budget.hold(bytes);
     } else {
@@ -158,6 +172,11 @@ final class ResponseWriter {
 
   /** As {@link #writeSmall}, for the events that thousands of listeners may get at once. */
   private void writeLater(byte[] piece, Pieces source) {
+    if (isEndless && piece.length > SMALL_BYTES && !budget.hasRoomForPiece(tenant, piece.length)) {
+      // An event cannot be put off, but its listener can come back for it.
+      sent.completeExceptionally(Failure.Code.OVERLOADED.because("too many events are unread"));
+      return;
+    }
     if (!chunked || !source.hasNext() || piece.length == 0 || piece.length > SMALL_BYTES) {
       write(piece);
       return;
@@ -184,10 +203,17 @@ final class ResponseWriter {
 
   private void writeNext(Pieces more) {
     connection.patience().awaitService();
+    int reservedBytes = isEndless ? 0 : PIECE_BYTES;
+    if (reservedBytes > 0 && !budget.hasRoomForPiece(tenant, reservedBytes)) {
+      awaitRoom(more);
+      return;
+    }
+    hold(reservedBytes);
     completedFuture(more)
         .thenCompose(Pieces::next)
         .whenCompleteAsync(
             (piece, thrown) -> {
+              hold(-reservedBytes);
               if (thrown == null) {
                 writeLater(piece, more);
               } else {
@@ -196,5 +222,17 @@ final class ResponseWriter {
             },
             // Not at once, or a source that is always ready would recurse and keep the loop.
             connection.channel().eventLoop());
+  }
+
+  private void awaitRoom(Pieces more) {
+    budget
+        .after(ROOM_POLL)
+        .thenRun(() -> {
+          if (connection.channel().isActive()) {
+            writeNext(more);
+          } else {
+            sent.completeExceptionally(new ClosedChannelException());
+          }
+        });
   }
 }

@@ -5,22 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.auth.TokenTerms;
 import dev.flotilla.edge.EdgeRig;
 import dev.flotilla.edge.Wire;
+import dev.flotilla.limits.Tenant;
+import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Heap;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.shard.TableRules;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares what HTTP connections keep of the heap with what the node's pool is told. */
 class ConnectionWeightsTest {
   private static final int CONNECTIONS = 500;
   private static final long NOISE_BYTES = 1 << 20;
+  private static final byte[] PIECE = new byte[512 << 10];
   private static final String PATH = "/db/acme/app/v3/pipeline";
   private static final String BODY = "{\"requests\":[]}";
   private static final String MANY_FIELDS = "a:b\r\n".repeat(1_000).strip();
@@ -76,6 +82,61 @@ class ConnectionWeightsTest {
     assertThat(wires.getLast().awaitClose()).isEmpty();
     assertThat(wires.getFirst().receive().status()).isEqualTo(200);
     assertThat(wires.getFirst().receive().status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadPiecesStayWithinTheirTenantsShareAndAnothersDownloadGoesOn(boolean isEndless) {
+    List<Wire> wires = new ArrayList<>();
+    for (int i = 0; i < 500; i++) {
+      wires.add(rig.connect(streaming(Tenant.of(1), isEndless)));
+      wires.getLast().send(Wire.request("GET", "/", "", ""));
+      // It takes the head, and then no piece.
+      var _ = wires.getLast().takeThrough("\r\n\r\n");
+      wires.getLast().setReading(false);
+      wires.getLast().runFor(Duration.ofMillis(2));
+      wires.getLast().dropReceived();
+    }
+
+    assertThat(claimedBytes()).isBetween(160L << 20, 171L << 20);
+    Wire other = rig.connect(streaming(Tenant.of(2), isEndless));
+    other.send(Wire.request("GET", "/", "", ""));
+    assertThat(other.take(3 * PIECE.length)).isNotEmpty();
+    wires.add(other);
+    wires.forEach(wire -> wire.channel.close());
+    wires.forEach(wire -> wire.runFor(Duration.ofMillis(100)));
+    assertThat(claimedBytes()).isZero();
+  }
+
+  private Service streaming(Tenant tenant, boolean isEndless) {
+    Pieces pieces =
+        new Pieces() {
+          @Override
+          public boolean hasNext() {
+            return true;
+          }
+
+          @Override
+          public CompletableFuture<byte[]> next() {
+            return Futures.delay(rig.edge.context().loop(), Duration.ofMillis(1))
+                .thenApply(_ -> PIECE);
+          }
+        };
+    return new Service() {
+      @Override
+      public Handler accept(RequestHead request) {
+        request.admit(tenant);
+        return Handler.of(
+            isEndless
+                ? Response.endless("text/plain", new byte[0], pieces)
+                : Response.streamed("text/plain", new byte[0], pieces));
+      }
+
+      @Override
+      public Budget budget() {
+        return rig.api.budget();
+      }
+    };
   }
 
   private String inputOf(Holder holder, int number) {
