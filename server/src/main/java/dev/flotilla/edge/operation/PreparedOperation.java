@@ -102,7 +102,7 @@ final class PreparedOperation {
                       .mapToInt(name -> places.computeIfAbsent(name, _ -> places.size())))));
     }
     this.parameters =
-        uses.entrySet().stream().map(it -> parameter(it.getElement(), it.getCount())).toList();
+        uses.elementSet().stream().map(name -> parameter(name, uses.count(name))).toList();
     Step.Builder last = step(GUARD + 1 + steps.size()).setStmt(Stmt.newBuilder().setSql("COMMIT"));
     this.commit = StepList.newBuilder().addSteps(last).build().toByteArray();
 
