@@ -20,6 +20,7 @@ One tenant could end a node, or outgrow its memory, in seven ways. Two earlier r
 
 - **The gate for commits asked for no room,** since a commit's size is not known. Every database with no backlog then counted as quiet, the account reached the share that is kept for quiet ones, and its idle database got 429. A worker's turn now asks for 2 MiB.
 - **A socket's streams shared a charge with its messages.** One small statement then crossed a block, and took the pool's lock. `SocketTest` caught it, and they have a charge of their own.
+- **A download's pieces were counted, but for nobody,** so nothing refused the next slow reader. A tester's slow pulls led us to that. A piece now needs room in its tenant's share before it is fetched.
 - **The table did not fit** while each worker had 1 MiB of changed pages free. It has 256 KiB.
 
 ## Measured

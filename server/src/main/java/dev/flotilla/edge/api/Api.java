@@ -60,7 +60,7 @@ public final class Api {
     new AccountApi(edge.management()).addTo(routes);
     new UsageApi(edge.management()).addTo(routes);
     new CheckpointApi(edge.management()).addTo(routes);
-    new MintApi(context, edge.management(), edge.settings().jwksOrigins()).addTo(routes);
+    new MintApi(edge.management(), edge.settings().jwksOrigins()).addTo(routes);
     new ApiTokenApi(edge.management()).addTo(routes);
     new JobApi(context, edge.management(), edge.shards(), edge.budget()).addTo(routes);
     new DatabaseApi(

@@ -223,9 +223,15 @@ public final class Budget {
     }
   }
 
-  /** For what can wait, or do without. If there is none, slow clients are soon dismissed. */
+  /**
+   * For a piece of an answer that has begun. Its share is larger than that for beginning one, so
+   * that those can end. If there is no room, slow clients are soon dismissed.
+   */
   boolean hasRoomForPiece(Tenant tenant, int sizeBytes) {
-    boolean fits = fitsShare(tenant, sizeBytes, /* heldBytes= */ 0);
+    long free = pool.capacityBytes - heldBytes() - sizeBytes;
+    boolean fits =
+        FairShare.THREE_QUARTERS.allows(pool.answers.countedFor(tenant) + sizeBytes, free)
+            && pool.parent.admits(tenant, sizeBytes, pool.answers);
     if (!fits) {
       noteRefusal();
     }

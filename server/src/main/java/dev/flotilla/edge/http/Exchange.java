@@ -362,7 +362,7 @@ final class Exchange {
       markEndOfStream(response);
     }
     if (response.rest() != null) {
-      var _ = response.heldFor(request.admitted);
+      var _ = response.heldFor(connection.tab.tenant().orElse(Budget.NOBODY));
     }
     keepAlive &= !server.isStopping() && !response.isEndless();
     HttpUtil.setKeepAlive(response.head().headers(), request.version(), keepAlive);

@@ -52,9 +52,6 @@ public final class RequestHead implements Service.Client {
   private final QueryStringDecoder uri;
   private final List<String> path;
 
-  /** Who pays for an answer that comes in pieces. */
-  Tenant admitted = Budget.NOBODY;
-
   RequestHead(Head head, HttpConnection connection) {
     this.connection = connection;
     this.channel = connection.channel();
@@ -83,7 +80,7 @@ public final class RequestHead implements Service.Client {
 
   /** The same, and throws if the node has barred them. */
   public void admit(Tenant tenant) {
-    admitted = tenant;
+
     chargeTo(tenant);
     if (connection.tab.isBarred()) {
       throw MemoryGuard.REFUSAL;

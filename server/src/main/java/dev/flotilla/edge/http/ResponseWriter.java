@@ -30,6 +30,9 @@ final class ResponseWriter {
 
   private static final Duration ROOM_POLL = Duration.ofMillis(50);
 
+  /** Two minutes, as a client has to take a piece. */
+  private static final int MAX_POLLS = 2_400;
+
   private final Budget budget;
   private final HttpConnection connection;
   private final @Nullable Pieces rest;
@@ -38,6 +41,7 @@ final class ResponseWriter {
 
   private Tenant tenant = Budget.NOBODY;
   private boolean isEndless;
+  private int polls;
 
   private ResponseWriter(
       Budget budget, HttpConnection connection, @Nullable Pieces rest, boolean chunked) {
@@ -208,6 +212,7 @@ final class ResponseWriter {
       awaitRoom(more);
       return;
     }
+    polls = 0;
     hold(reservedBytes);
     completedFuture(more)
         .thenCompose(Pieces::next)
@@ -228,7 +233,7 @@ final class ResponseWriter {
     budget
         .after(ROOM_POLL)
         .thenRun(() -> {
-          if (connection.channel().isActive()) {
+          if (connection.channel().isActive() && ++polls < MAX_POLLS) {
             writeNext(more);
           } else {
             sent.completeExceptionally(new ClosedChannelException());

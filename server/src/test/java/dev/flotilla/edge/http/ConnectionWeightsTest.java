@@ -98,7 +98,7 @@ class ConnectionWeightsTest {
       wires.getLast().dropReceived();
     }
 
-    assertThat(claimedBytes()).isBetween(160L << 20, 171L << 20);
+    assertThat(claimedBytes()).isBetween(160L << 20, 192L << 20);
     Wire other = rig.connect(streaming(Tenant.of(2), isEndless));
     other.send(Wire.request("GET", "/", "", ""));
     assertThat(other.take(3 * PIECE.length)).isNotEmpty();

@@ -107,7 +107,6 @@ public final class DatabaseApi {
   private static final Pattern ID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
   private static final Duration MAX_LIFETIME = Duration.ofDays(3_650);
 
-  private final Management management;
   private final Databases databases;
   private final RestoreCalls restores;
   private final Groups groups;
@@ -122,7 +121,6 @@ public final class DatabaseApi {
       Consumer<DatabaseName> onDeleted) {
     this.onDeleted = onDeleted;
     this.scheduler = scheduler;
-    this.management = management;
     this.databases = management.databases();
     this.restores = management.restores();
     this.groups = management.groups();

@@ -19,7 +19,6 @@ import dev.flotilla.edge.api.route.Routes;
 import dev.flotilla.edge.http.ApiJson;
 import dev.flotilla.edge.manage.Databases;
 import dev.flotilla.edge.manage.Management;
-import dev.flotilla.fleet.NodeContext;
 import dev.flotilla.runtime.Failure.Code;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -39,13 +38,12 @@ public final class MintApi {
       EndUserFields.@Nullable SignIn signIn,
       @Nullable List<@Nullable String> changes) {}
 
-  private final NodeContext context;
   private final Management management;
   private final JwksOrigins jwksOrigins;
 
-  public MintApi(NodeContext context, Management management, JwksOrigins jwksOrigins) {
+  public MintApi(Management management, JwksOrigins jwksOrigins) {
     this.jwksOrigins = jwksOrigins;
-    this.context = context;
+
     this.management = management;
   }
 
