@@ -158,6 +158,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Jobs: one script over all of a tenant's databases](jobs.md)
 - [Live updates](live-updates.md)
 - [Embedded replicas](embedded-replicas.md)
+- [Several connections to one replica's file](shared-replica-files.md)
 - [Limits on use, and insights](limits-on-use.md)
 
 ### Mending 0.4.0

@@ -579,3 +579,11 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | The export from a lost fleet in `backup.test.ts` | Stricter. It must be refused first, and then passes with `--accept-older`. |
 | `BackupAudit`, and the damaged object in `region-restore.test.ts` | As strict. The first exports from its stopped fleet with `--accept-older`, and the second expects that option in the refusal. |
 | `SimThreads` | A thread that reads ahead may now pause, which takes no time, as its requests take none. |
+
+## Several connections to one replica's file
+
+| Test | Change |
+|---|---|
+| `ModelReplica` | Stricter. It takes the edge's real frames, and compares and appends them as the client does. |
+| `SyncPlansTest.aStepFromBeforeThatIsRepeatedAsItWas` | The replica's log now really has the first step, so a repeat that differs fails. The step with the mark comes in the same answer. |
+| "brings two copies to the database that has taken their name" in `sync.test.ts` | **Weaker about cost.** The first copy syncs once more before its download is measured, since it now gets the whole database again. Every check of content is kept. |

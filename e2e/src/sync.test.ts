@@ -321,6 +321,33 @@ describe("libSQL's log", () => {
     await assertSyncs(replica, "abc");
   });
 
+  for (const [lag, writes, bytes] of [
+    ["some steps", 10, 1],
+    ["more steps than are remembered", 40, 1],
+    ["a generation", 16, 300_000],
+  ] as const) {
+    it(`serves a second connection to its file that lags by ${lag}`, async () => {
+      const database = await cluster.newDatabase(SETUP);
+      const path = await newReplicaPath();
+      const [busy, idle] = [await openLibsql(database, path), await openLibsql(database, path)];
+      for (let write = 0; write < writes; write++) {
+        await busy.write(`REPLACE INTO notes VALUES (2, randomblob(${bytes}))`);
+      }
+      await busy.write("DELETE FROM notes WHERE id = 2");
+
+      let bodies = "a";
+      for (const [writer, reader] of [
+        [idle, busy],
+        [idle, busy],
+        [busy, idle],
+      ] as const) {
+        await writer.write(add("b"));
+        await assertSyncs(reader, (bodies += "b"));
+      }
+      assert.deepEqual(await busy.column("SELECT * FROM pragma_integrity_check"), ["ok"]);
+    });
+  }
+
   it("brings two copies to the database that has taken their name", async () => {
     const first = await cluster.newDatabase(SETUP);
     const named = first.withToken(await first.account.groupToken());
@@ -334,6 +361,7 @@ describe("libSQL's log", () => {
     const second = await first.account.create("app", `${SETUP}; ${add("x")}; ${BULK}`);
     await assertSyncs(behind, "ax");
     await assertSyncs(ahead, "ax");
+    await assertSyncs(behind, "ax");
     await second.column(add("y"));
     await assertSyncsLittle(behind, "axy");
     await assertSyncsLittle(ahead, "axy");

@@ -19,7 +19,11 @@ public final class SyncCalls {
     return plan.getPagesCount() == 0 ? plan.getPageCount() : plan.getPagesCount();
   }
 
+  /** With those of its later steps. */
   public static int frameCount(SyncPlanOrBuilder plan) {
-    return pageCount(plan) + plan.getPaddingFrames() + plan.getTrailingFrames();
+    return pageCount(plan)
+        + plan.getPaddingFrames()
+        + plan.getTrailingFrames()
+        + plan.getLaterList().stream().mapToInt(SyncCalls::frameCount).sum();
   }
 }

@@ -5,7 +5,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.CheckedPieces;
-import dev.flotilla.edge.query.Queries;
 import dev.flotilla.protocol.SyncCalls;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
@@ -65,12 +64,24 @@ public final class Syncs {
 
   /** The plan's pages, which break off soon after the access has ended. */
   public Pieces pages(Access access, SyncPlan plan) {
-    Loop loop = edge.context().loop();
-    Queries queries = edge.queries();
+    return checked(access, plan, read(access, plan));
+  }
+
+  /** The same for all of its steps, as libSQL takes them. */
+  public Pieces frames(Access access, SyncPlan plan) {
+    return checked(access, plan, new WalFrames(plan, step -> read(access, step)));
+  }
+
+  private Pieces read(Access access, SyncPlan plan) {
     Access pinned = access.pinnedTo(plan.getSnapshot().getRoute());
-    Pieces pages =
-        transfers.pages(plan.getSnapshot(), plan.getPagesList(), queries.whereabouts(pinned));
-    return new CheckedPieces(loop, pages, loop.nanoTime(), () -> queries.recheck(pinned));
+    return transfers.pages(
+        plan.getSnapshot(), plan.getPagesList(), edge.queries().whereabouts(pinned));
+  }
+
+  private Pieces checked(Access access, SyncPlan plan, Pieces download) {
+    Loop loop = edge.context().loop();
+    Access pinned = access.pinnedTo(plan.getSnapshot().getRoute());
+    return new CheckedPieces(loop, download, loop.nanoTime(), () -> edge.queries().recheck(pinned));
   }
 
   private CompletableFuture<Void> awaitCommit(Access access, ContentId content, Duration patience) {

@@ -15,7 +15,9 @@ import dev.flotilla.wire.sync.SyncStepList;
 import dev.flotilla.wire.sync.WalPlace;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What a database's libSQL replicas have been sent. A replica whose last step has been forgotten
@@ -49,6 +51,14 @@ public final class SyncSteps {
     return slot(sequence, generation).stream()
         .filter(step -> step.getEnd().getGeneration() == generation)
         .toList();
+  }
+
+  /** The last generation with a step, in a range that is smaller than a slot. */
+  public OptionalInt lastGeneration(long sequence, int first, int last) {
+    return Stream.concat(slot(sequence, first).stream(), slot(sequence, last).stream())
+        .mapToInt(step -> step.getEnd().getGeneration())
+        .filter(generation -> generation >= first && generation <= last)
+        .max();
   }
 
   /** The steps at whose ends replicas may rest, as many as a move takes along. For any thread. */

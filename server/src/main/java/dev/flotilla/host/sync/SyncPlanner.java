@@ -22,13 +22,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Tells edges which pages an embedded replica lacks, for one term. It wakes no database. */
 public final class SyncPlanner {
+  private final NodeContext context;
   private final ShardLeader leader;
   private final SyncsAfterStatements afterStatements;
   private final Snapshots snapshots;
   private final Billing billing;
   private final MemoryGuard memoryGuard;
   private final RestoreSql sql;
-  private final WalPlanner wals;
+  private final Chases chases = new Chases();
 
   public SyncPlanner(
       NodeContext context,
@@ -42,7 +43,7 @@ public final class SyncPlanner {
     this.snapshots = snapshots;
     this.billing = billing;
     this.memoryGuard = context.memoryGuard();
-    this.wals = new WalPlanner(context, leader);
+    this.context = context;
   }
 
   public static void serve(Network network, LocalLeaders<SyncPlanner> planners) {
@@ -64,11 +65,15 @@ public final class SyncPlanner {
         .thenCompose(source ->
             switch (request.getReplicaCase()) {
               case CONTENT -> new PullPlanner(source, request, sql).plan();
-              case NEW_GENERATION -> wals.firstFile(source, request.getNewGeneration());
-              case PLACE -> wals.frames(source, request.getPlace());
+              case NEW_GENERATION -> wal(source).firstFile(request.getNewGeneration());
+              case PLACE -> wal(source).frames(request.getPlace());
               case REPLICA_NOT_SET -> completedFuture(source.nothingToSend());
             })
         .thenApply(SyncPlan.Builder::build);
+  }
+
+  private WalPlanner wal(SyncSource source) {
+    return new WalPlanner(context, leader, chases, source);
   }
 
   private void admit(PlanSync request, ObjectRecord record, SyncSource source) {

@@ -68,6 +68,11 @@ final class SyncSource {
         () -> checkKept(requireNonNull(chosen.get())));
   }
 
+  /** Whether the content is one of this database's that has not expired. */
+  CompletableFuture<Boolean> keeps(ContentId content) {
+    return leader.readPages(() -> differ.find(content).isPresent(), () -> {});
+  }
+
   ContentId idOf(Difference difference) {
     return differ.idOf(difference.target());
   }

@@ -1,13 +1,19 @@
 package dev.flotilla.host.sync;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
+import dev.flotilla.edge.sync.FirstFile;
+import dev.flotilla.edge.sync.WalFrames;
+import dev.flotilla.pages.Header;
 import dev.flotilla.pages.Page;
 import dev.flotilla.protocol.CopyCalls;
 import dev.flotilla.protocol.SyncCalls;
+import dev.flotilla.runtime.Pieces;
 import dev.flotilla.transport.Method;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Route;
@@ -18,13 +24,19 @@ import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.sync.PlanSync;
 import dev.flotilla.wire.sync.SyncPlan;
 import dev.flotilla.wire.sync.WalPlace;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** A libSQL replica: it keeps pages, and says of itself only its generation and count of frames. */
+/** A connection to a libSQL replica. It says of itself only its generation and count of frames. */
 public final class ModelReplica {
+  private static final int WRITE_VERSION = 18;
+  private static final int WAL_VERSION = 2;
+  private static final int MAX_REQUESTS = 500;
+
   /** Calls a shard's leader, and waits for the answer. */
   public interface Leaders {
     <Q extends MessageLite, A extends MessageLite> A call(
@@ -33,54 +45,82 @@ public final class ModelReplica {
 
   private final Leaders leaders;
   private final Grant grant;
+  private final ModelFile file;
   private final WalPlace.Builder place = WalPlace.newBuilder();
-  private final TreeMap<Integer, ByteString> pages = new TreeMap<>();
-  private boolean isReadOnly;
+  private int uncommittedFrames;
+  private int fetched;
 
   public ModelReplica(Leaders leaders, Database database, int generation) {
     this.leaders = leaders;
     this.grant = Grant.newBuilder().setAccount(database.getAccount()).build();
+    this.file = new ModelFile();
     place.setGeneration(generation);
-    apply(plan(database, PlanSync.newBuilder().setNewGeneration(generation)));
+    SyncPlan plan = plan(database, PlanSync.newBuilder().setNewGeneration(generation));
+    file.pages.putAll(pagesIn(join(new FirstFile(plan, read(plan)))));
   }
 
-  /** A copy of another's files. */
-  ModelReplica(ModelReplica other) {
+  private ModelReplica(ModelReplica other, ModelFile file) {
     this.leaders = other.leaders;
     this.grant = other.grant;
+    this.file = file;
     place.mergeFrom(other.place.build());
-    pages.putAll(other.pages);
-    isReadOnly = other.isReadOnly;
+  }
+
+  /** One with a copy of the files. */
+  ModelReplica copy() {
+    return new ModelReplica(this, file.copy());
+  }
+
+  /** Another connection to the same file. */
+  ModelReplica share() {
+    return new ModelReplica(this, file);
   }
 
   /** Syncs, asserts that it then has the database's pages, and gives the number that it fetched. */
   public int sync(Database database) {
-    int fetched = 0;
-    SyncPlan plan;
-    do {
-      plan = plan(database, PlanSync.newBuilder().setPlace(place));
-      if (plan.hasSnapshot()) {
-        apply(plan);
-        fetched += SyncCalls.pageCount(plan);
-        place.setFrames(place.getFrames() + SyncCalls.frameCount(plan) - plan.getTrailingFrames());
-      } else if (plan.getGenerationHasEnded()) {
-        place.setGeneration(place.getGeneration() + 1).clearFrames();
-      }
-    } while (plan.hasSnapshot() || plan.getGenerationHasEnded());
-
-    Route route = database.getRoute();
-    TakeSnapshot take = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).build();
-    assertThat(pages)
-        .isEqualTo(read(leaders.call(route.getShard(), CopyCalls.SNAPSHOT, take), List.of()));
+    fetched = 0;
+    for (int requests = 0; ask(database); requests++) {
+      assertThat(requests).as("a sync ends").isLessThan(MAX_REQUESTS);
+    }
+    assertThat(hasLatest(database)).as("it has the database's pages").isTrue();
     return fetched;
   }
 
-  /** Takes one step, and stays after any uncommitted frame. Says whether there was one. */
-  boolean step(Database database) {
-    SyncPlan plan = plan(database, PlanSync.newBuilder().setPlace(place));
-    apply(plan);
-    place.setFrames(place.getFrames() + SyncCalls.frameCount(plan));
-    return plan.getTrailingFrames() > 0;
+  /** Makes one request of a sync, and says whether the sync goes on. */
+  boolean ask(Database database) {
+    int from = place.getFrames() + uncommittedFrames;
+    SyncPlan plan = plan(database, PlanSync.newBuilder().setPlace(place.clone().setFrames(from)));
+    if (plan.hasSnapshot() || plan.getTrailingFrames() > 0) {
+      ByteString frames =
+          plan.hasSnapshot()
+              ? join(new WalFrames(plan, this::read))
+              : ByteString.copyFrom(WalFrames.nudge());
+      file.readers.remove(this);
+      uncommittedFrames = 0;
+      place.setFrames(file.insert(from, frames));
+      uncommittedFrames = from + frames.size() / ModelFile.FRAME_BYTES - place.getFrames();
+    } else if (plan.getGenerationHasEnded()) {
+      assertThat(uncommittedFrames).as("the client would crash").isZero();
+      file.emptyLog();
+      place.setGeneration(place.getGeneration() + 1).clearFrames();
+    } else {
+      hangUp();
+    }
+    return plan.hasSnapshot() || plan.getGenerationHasEnded();
+  }
+
+  /** Gives its sync up. */
+  void hangUp() {
+    uncommittedFrames = 0;
+  }
+
+  /** As the client does when it finds the file locked, until it next stores a frame. */
+  void keepReadersLock() {
+    file.readers.add(this);
+  }
+
+  boolean isInTransaction() {
+    return uncommittedFrames > 0;
   }
 
   /** Asks for frames, and never gets the answer. */
@@ -88,8 +128,23 @@ public final class ModelReplica {
     plan(database, PlanSync.newBuilder().setPlace(place));
   }
 
+  boolean hasLatest(Database database) {
+    Route route = database.getRoute();
+    TakeSnapshot take = TakeSnapshot.newBuilder().setRoute(route).setGrant(grant).build();
+    Snapshot snapshot = leaders.call(route.getShard(), CopyCalls.SNAPSHOT, take);
+    return content()
+        .equals(
+            withoutHeader(
+                pagesIn(join(read(SyncPlan.newBuilder().setSnapshot(snapshot).build())))));
+  }
+
+  /** What its readers see, but for the header that the edge adapts. */
+  Map<Integer, ByteString> content() {
+    return withoutHeader(file.pages);
+  }
+
   boolean isReadOnly() {
-    return isReadOnly;
+    return file.pages.firstEntry().getValue().byteAt(WRITE_VERSION) > WAL_VERSION;
   }
 
   int generation() {
@@ -102,26 +157,51 @@ public final class ModelReplica {
         route.getShard(), SyncCalls.PLAN, request.setRoute(route).setGrant(grant).build());
   }
 
-  private void apply(SyncPlan plan) {
-    isReadOnly = plan.getIsReadOnly();
-    pages.putAll(read(plan.getSnapshot(), plan.getPagesList()));
-    pages.tailMap(plan.getPageCount(), false).clear();
+  private Pieces read(SyncPlan plan) {
+    Snapshot snapshot = plan.getSnapshot();
+    List<Integer> numbers =
+        plan.getPagesCount() > 0
+            ? plan.getPagesList()
+            : IntStream.rangeClosed(1, snapshot.getRevision().getPageCount()).boxed().toList();
+    fetched += plan.hasContent() ? numbers.size() : 0;
+    Iterator<List<Integer>> runs = Lists.partition(numbers, CopyCalls.MAX_PAGES).iterator();
+    return new Pieces() {
+      @Override
+      public boolean hasNext() {
+        return runs.hasNext();
+      }
+
+      @Override
+      public CompletableFuture<byte[]> next() {
+        ReadPages request =
+            ReadPages.newBuilder().setSnapshot(snapshot).addAllNumbers(runs.next()).build();
+        int shard = snapshot.getRoute().getShard();
+        return completedFuture(
+            leaders.call(shard, CopyCalls.READ, request).getBytes().toByteArray());
+      }
+    };
   }
 
-  private Map<Integer, ByteString> read(Snapshot snapshot, List<Integer> some) {
-    List<Integer> all =
-        IntStream.rangeClosed(1, snapshot.getRevision().getPageCount()).boxed().toList();
-    Map<Integer, ByteString> found = new TreeMap<>();
-    for (List<Integer> numbers :
-        Lists.partition(some.isEmpty() ? all : some, CopyCalls.MAX_PAGES)) {
-      ReadPages request =
-          ReadPages.newBuilder().setSnapshot(snapshot).addAllNumbers(numbers).build();
-      ByteString bytes =
-          leaders.call(snapshot.getRoute().getShard(), CopyCalls.READ, request).getBytes();
-      for (int i = 0; i < numbers.size(); i++) {
-        found.put(numbers.get(i), bytes.substring(i * Page.BYTES, (i + 1) * Page.BYTES));
-      }
+  private static ByteString join(Pieces pieces) {
+    ByteString.Output all = ByteString.newOutput();
+    while (pieces.hasNext()) {
+      byte[] piece = pieces.next().join();
+      all.write(piece, 0, piece.length);
     }
-    return found;
+    return ByteString.copyFrom(all.toByteString().toByteArray());
+  }
+
+  private static Map<Integer, ByteString> pagesIn(ByteString file) {
+    Map<Integer, ByteString> pages = new TreeMap<>();
+    for (int at = 0; at < file.size(); at += Page.BYTES) {
+      pages.put(pages.size() + 1, file.substring(at, at + Page.BYTES));
+    }
+    return pages;
+  }
+
+  private static Map<Integer, ByteString> withoutHeader(Map<Integer, ByteString> pages) {
+    return Map.copyOf(
+        Maps.transformEntries(
+            pages, (number, page) -> number == 1 ? page.substring(Header.END) : page));
   }
 }

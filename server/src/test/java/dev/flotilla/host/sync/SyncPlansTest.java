@@ -62,12 +62,11 @@ class SyncPlansTest extends OneDatabase implements ModelReplica.Leaders {
     rig.run(database, fill(20));
     ModelReplica replica = new ModelReplica(this, database, 1);
     rig.run(database, TOUCH);
-    replica.loseAnswer(database);
+    replica.share().sync(database);
+    assertThat(replica.isReadOnly()).isFalse();
     raiseLevel();
 
-    var _ = replica.step(database);
-    assertThat(replica.isReadOnly()).isFalse();
-    assertThat(replica.sync(database)).isEqualTo(1);
+    assertThat(replica.sync(database)).isEqualTo(2 + 1);
     assertThat(replica.isReadOnly()).isTrue();
   }
 
@@ -105,7 +104,7 @@ class SyncPlansTest extends OneDatabase implements ModelReplica.Leaders {
     ModelReplica unanswered = new ModelReplica(this, database, 200);
     do {
       rig.run(database, TOUCH);
-    } while (!chasing.step(database));
+    } while (chasing.ask(database) && !chasing.isInTransaction());
     unanswered.loseAnswer(database);
     database = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
     rig.run(database, TOUCH);
@@ -127,7 +126,7 @@ class SyncPlansTest extends OneDatabase implements ModelReplica.Leaders {
     ModelReplica behind = new ModelReplica(this, database, 1);
     rig.run(database, INSERT);
     behind.sync(database);
-    ModelReplica ahead = new ModelReplica(behind);
+    ModelReplica ahead = behind.copy();
     rig.run(database, INSERT);
     ahead.sync(database);
     Database next = rig.create();

@@ -38,6 +38,7 @@ import java.util.function.Function;
 final class SyncApi {
   private static final String FRAMES = "/sync/{generation}/{from}/{until}";
   private static final String PROTOBUF = "application/protobuf";
+  private static final String BYTES = "application/octet-stream";
   private static final Duration MAX_LONG_POLL = Duration.ofSeconds(30);
 
   /** Clients count generations and frames in 32 bits, and each must have room to grow. */
@@ -137,13 +138,14 @@ final class SyncApi {
     WalPlace.Builder place = WalPlace.newBuilder().setGeneration(generation).setFrames(from - 1);
     return syncs
         .plan(asked.access(), PlanSync.newBuilder().setPlace(place))
-        .thenApply(plan ->
-            plan.hasSnapshot()
-                ? Response.streamed(
-                    "application/octet-stream",
-                    new byte[0],
-                    new WalFrames(plan, syncs.pages(asked.access(), plan)))
-                : noMoreFrames(generation + (plan.getGenerationHasEnded() ? 1 : 0)))
+        .thenApply(plan -> {
+          if (plan.hasSnapshot()) {
+            return Response.streamed(BYTES, new byte[0], syncs.frames(asked.access(), plan));
+          }
+          return plan.getTrailingFrames() > 0
+              ? Response.ok(BYTES, WalFrames.nudge())
+              : noMoreFrames(generation + (plan.getGenerationHasEnded() ? 1 : 0));
+        })
         .exceptionallyCompose(thrown -> failedFuture(toRetry(Failure.of(thrown))));
   }
 
