@@ -7,6 +7,7 @@ import com.google.common.primitives.Bytes;
 import dev.flotilla.control.store.MemoryCatalogStore;
 import dev.flotilla.fleet.Role;
 import dev.flotilla.fleet.Topology;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.node.Roles;
 import dev.flotilla.shard.ShardClient;
 import dev.flotilla.sim.PlainServices;
@@ -107,6 +108,18 @@ class AuditTest {
     runSeconds(5);
 
     assertThat(list(Caller.OPERATOR)).containsExactly("/first");
+  }
+
+  /** An edge saves a call's entry before it answers with a success, and no sooner. */
+  @Test
+  @ExpectedToFail("the audit list")
+  void aCallThatHasNotSucceededOutlastsAPowerCut() {
+    add("a", Caller.OPERATOR, "/first");
+    world.machine("a").powerLoss();
+    world.machine("a").restart();
+    runSeconds(5);
+
+    assertThat(list(Caller.OPERATOR)).as("the audit list").containsExactly("/first");
   }
 
   @Test
