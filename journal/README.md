@@ -64,6 +64,7 @@ Each file gives the state of things when it was written, under the names that th
 - [Taking layers out of a query's path](thinner-path.md)
 - [Fewer packets and wake-ups](fewer-packets.md)
 - [Why the wide and full loads failed erratically](long-pauses.md)
+- [A last defence that goes by measured memory](last-defence.md)
 - [The final runs of 0.4.0 on small hosts](final-runs.md)
 - [The wide and full loads, once more](wide-and-full.md)
 - [What is rare is cold](rare-and-cold.md)
