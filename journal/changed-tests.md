@@ -549,7 +549,9 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 
 | Test | Change |
 |---|---|
-| `flotilla check`'s lingering streams, and "keep their PRAGMAs" in `e2e/src/api/streams.ts` | They open their streams with a token that has the keys off, since the `PRAGMA` is now refused. The checker goes on under the ordinary token, so a replaced stream still shows. |
+| "keep their PRAGMAs" in `e2e/src/api/streams.ts` | It sends its `PRAGMA` under a token that has the keys off, on a stream that has them on. |
+| The dump in `e2e/src/api/sockets.ts`, and Knex in `e2e/src/orms/foreign-keys.ts` | The dump passes only on an empty database. Knex used a WebSocket in both halves, and now uses the URL that it is given. |
+| `flotilla check`'s lingering streams | They open their streams with a token that has the keys off, since the `PRAGMA` is now refused. The checker goes on under the ordinary token, so a replaced stream still shows. |
 | The outside script `record-keyed-write-ends-stream` | `e2e/src/keyed-streams.test.ts` replaces it, with the same 48 streams, five kills and repeat. It opens them in that way, and also checks the setting and the count of rows. |
 | `e2e/src/orms/foreign-keys.ts`, `sync.test.ts`, `libsql-proxy.test.ts` | Four flows went from working to refused, as the changelog says: Go's pinged connection, the serverless driver's lone `PRAGMA`, a dump beside other tables, and `migrate()` behind an unknown proxy. |
 | `e2e/known/pull-loses-unsent-change.mjs` | It rebuilds the table in several commits, since its `DROP COLUMN` is now refused. It has the same three cases. |

@@ -67,12 +67,14 @@ Release 0.6.0 refused the `PRAGMA` only where it could show that the setting wou
 
 - **The mark is the old one.** An edge sets `may_close_unseen` on every request over HTTP, so no format changed. A host of 0.6.0 obeys it, but for scripts that fail or end with a `COMMIT`. Behind an edge of 0.6.0, only the rule for dumps is new.
 - **libSQL behind an unknown proxy lost its exception.** We had led the client to keep its stream for `migrate()`'s spelling of the `PRAGMA`. A program with that spelling had the setting for one transaction, and then lost it with no error.
+- **The refusal itself lost children at first.** A tester of the rule [showed that](bugs/keys-refused-pragma-stream-goes-on.md), and two more holes.
 - **The shell stayed on HTTP.** A WebSocket would have cost it the streams that outlast an edge's restart. It mints a token with the keys off when it meets the `PRAGMA`, and goes on with the same stream.
 - **A stream that has the keys off may go on under an ordinary token.** That lets a migration finish across the upgrade, and lets `flotilla check` tell a kept stream from a new one.
 
 ## What is left
 
-- A dump on a database with no tables passes, and so does a WebSocket's script that ends with a `COMMIT` if its program closes the stream only after the answer. Later streams have the keys on.
+- A dump on a database with no tables passes. Later streams have the keys on.
+- A `batch()` that has only the `PRAGMA` changes nothing, as in SQLite, and a later write cascades.
 - In libSQL's Rust API, `Connection::transaction()` of a remote connection opens a stream at the first URL, which lacks the setting. We read that in its source, and have not run it. The JavaScript packages send a `BEGIN` instead.
 - The second rule does not watch temporary tables.
 

@@ -21,6 +21,9 @@ Some of the files share a cause.
 | [A full link gave 504 to a tenant that had nothing waiting on it](full-link-fails-others.md) | Only the accounts that have most waiting are turned away | fixed | `WaitingAnswersTest.largeMessagesOfManyAccountsLeaveTheRoomThatIsKeptForSmallOnes` | A message of over 1 MiB has only half of the room past a full link |
 | [Transactions that waited for the write lock had no bound on their memory](waiting-transactions-outgrow-memory.md) | A node stays within its memory | fixed | `HeldMemoryTest.transactionsThatWaitPastTheirShareAreRefusedAndNoOtherIs` | Each request of an open transaction takes two more locks, twice |
 | [Idle streams and cursors of WebSockets ended the edge](socket-streams-kill-node.md) | It is the database that took it that goes without | fixed | `SocketWeightsTest` | One database can keep about 120,000 streams open on an edge |
+| [A WebSocket's script that ended with a COMMIT lost its PRAGMA at a later close](keys-ws-dump-closes-later.md) | P1 | fixed | "has the socket's next request fail" in `e2e/src/api/sockets.ts` | one more query before such a script |
+| [migrate() under a token for tables committed with the keys on](keys-table-token-migrate-cascades.md) | P1 | fixed | "none of migrate() runs" in `e2e/src/orms/foreign-keys.ts` | such a token cannot call `migrate()` |
+| [A refused PRAGMA left its stream alive, and the next statement deleted the children](keys-refused-pragma-stream-goes-on.md) | P1 | fixed before any release | `ForeignKeysOffTest.afterThatRefusalNoWriteCascadesUntilTheStreamAsksForThemAgain`, and "queued behind the PRAGMA" in `e2e/src/orms/foreign-keys.ts` | such a stream keeps a connection until it turns the keys on, or ends |
 | [User tokens with lists in their claims ended the edge](user-tokens-kill-node.md) | An idle listener takes under 6 KB | fixed | `TokenWeightsTest`, `ConnectionWeightsTest` | The cache has room for about 50,000 usual tokens, and had 100,000. It now grows with the budget. |
 | [Awake databases kept their last commit's table names](awake-databases-keep-names.md) | A node stays within its memory | fixed | `HeldMemoryTest.anAwakeDatabaseKeepsNoNameOfItsLastCommit` | none |
 | [Calls of one stored operation stalled the whole edge](operation-calls-stall-edge.md) | Accounts take equal turns | fixed | `WorkBeforeAdmissionTest`, `SocketWeightsTest.storedSqlThatRequestsNameCountsAsLargeRequests` | A batch or a management body of over 8 KiB takes two more tasks of its loop |

@@ -133,29 +133,31 @@ describe("a WebSocket's stream that closes just after it has turned foreign keys
   const FAMILY = `CREATE TABLE parent (id INTEGER PRIMARY KEY); INSERT INTO parent VALUES (1);
     CREATE TABLE child (id REFERENCES parent ON DELETE CASCADE); INSERT INTO child VALUES (1)`;
 
-  it("has the socket's next request fail, and those behind that", async (test) => {
-    const database = await cluster.newDatabase(FAMILY);
-    const client = openWs(socketUrl(database), database.token);
-    test.after(() => {
-      client.close();
+  for (const script of [OFF, `${OFF}; BEGIN; ${TABLE}; COMMIT;`, OFF.padEnd(20_000)])
+    it(`has the socket's next request fail, and those behind that: ${script.length} bytes`, async (test) => {
+      const database = await cluster.newDatabase(FAMILY);
+      const client = openWs(socketUrl(database), database.token);
+      test.after(() => {
+        client.close();
+      });
+      await client.getVersion();
+      const first = client.openStream();
+      await first.sequence(script);
+      first.close();
+      const next = client.openStream();
+      const outcomes = [next.run("SELECT 1"), next.run("DELETE FROM parent")];
+      await Promise.all(outcomes.map((each) => assert.rejects(each, /--foreign-keys-off/)));
+      assert.equal((await client.openStream().queryValue("SELECT id FROM child")).value, 1);
     });
-    const first = client.openStream();
-    await first.run(OFF);
-    first.close();
-    const next = client.openStream();
-    const outcomes = [next.run("SELECT 1"), next.run("DELETE FROM parent")];
-    await Promise.all(outcomes.map((each) => assert.rejects(each, /--foreign-keys-off/)));
-    assert.equal((await client.openStream().queryValue("SELECT id FROM child")).value, 1);
-  });
 
-  it("unless it has used the setting, or has loaded a dump", async (test) => {
-    const database = await cluster.newDatabase(FAMILY);
+  it("unless it has used the setting, or has loaded a dump into an empty database", async (test) => {
+    const database = await cluster.newDatabase();
     const client = openWs(socketUrl(database), database.token);
     test.after(() => {
       client.close();
     });
     await client.getVersion();
-    for (const scripts of [[OFF, "DELETE FROM parent"], [`${OFF}; BEGIN; ${TABLE}; COMMIT;`]]) {
+    for (const scripts of [[`${OFF}; BEGIN; ${FAMILY}; COMMIT;`], [OFF, "DELETE FROM parent"]]) {
       const stream = client.openStream();
       for (const script of scripts) await stream.sequence(script);
       stream.close();

@@ -10,7 +10,14 @@ const COUNTER = "CREATE TABLE counter (n); INSERT INTO counter VALUES (0)";
 describe("streams", () => {
   it("keep their PRAGMAs, temporary tables and last row id to themselves", async () => {
     const database = await cluster.newDatabase(COUNTER);
-    const first = (await minted(database, "?foreign_keys=off")).stream();
+    const first = database.stream();
+    assert.deepEqual(await first.run("PRAGMA foreign_keys"), ["1"]);
+    // Only such a token may send this PRAGMA over HTTP. It changes no stream by itself.
+    const lax = (await minted(database, "?foreign_keys=off")).stream();
+    lax.baton = first.baton;
+    assert.deepEqual(await lax.run("PRAGMA foreign_keys"), ["1"]);
+    await lax.run("PRAGMA foreign_keys = OFF");
+    first.baton = lax.baton;
     await first.run("PRAGMA recursive_triggers = ON");
     await first.run("CREATE TEMP TABLE scratch (x)");
     await first.run("INSERT INTO counter VALUES (1)");

@@ -108,7 +108,6 @@ function prisma(use: (client: PrismaClient) => Promise<unknown>): Flow {
   };
 }
 
-/** Its driver always uses a WebSocket. */
 function knexMigration(
   up: (schema: Knex.SchemaBuilder) => PromiseLike<unknown>,
   disableTransactions = false,
@@ -117,7 +116,7 @@ function knexMigration(
     const db = knex({
       client: KnexLibsql,
       useNullAsDefault: true,
-      connection: { filename: `${to.url.replace(/^http/, "ws")}?authToken=${to.authToken}` },
+      connection: { filename: `${to.url}?authToken=${to.authToken}` },
       log: { warn: () => undefined },
     });
     const migrationSource: Knex.MigrationSource<string> = {
@@ -194,8 +193,6 @@ const WORKING: Flows = {
       await adapter.dispose();
     },
   ],
-  "Knex's dropColumn with no transaction": [1, knexMigration(dropColumn, true)],
-  "Knex's alter with no transaction": [1, knexMigration(alterColumn("users", "name"), true)],
   "Knex's alter of the child": [1, knexMigration(alterColumn("posts", "author"))],
   "Knex's teardown": ["dropped", knexMigration((it) => it.dropTable("users").dropTable("posts"))],
   "a rebuild as one script through @tursodatabase/serverless": [
@@ -206,7 +203,22 @@ const WORKING: Flows = {
   "Go's rebuild as one script": [1, go([[OFF, ...REBUILD, ON]])],
 };
 
+/** Their driver keeps one stream. Over HTTP, Knex hides the refusal behind an error of its own. */
+const NEEDING_SOCKET: Flows = {
+  "Knex's dropColumn with no transaction": [1, knexMigration(dropColumn, true)],
+  "Knex's alter with no transaction": [1, knexMigration(alterColumn("users", "name"), true)],
+};
+
 const REFUSED: Flows = {
+  "statements that are queued behind the PRAGMA in @tursodatabase/serverless": [
+    1,
+    async (to) => {
+      const db = serverless(to);
+      const queued = [OFF, "SELECT 1", "SELECT 2", DELETE, ON].map((each) => db.exec(each));
+      await Promise.allSettled(queued);
+      await Promise.all(queued);
+    },
+  ],
   "Kysely's rebuild": [1, kysely([OFF, ...REBUILD, ON])],
   "Kysely's rebuild with no PRAGMA": [1, kysely(REBUILD)],
   "Kysely's delete of a row that it puts back": [1, kysely([OFF, DELETE, PUT_BACK, ON])],
@@ -336,6 +348,24 @@ for (const scheme of ["http", "ws"]) {
       });
     }
 
+    for (const [name, [left, flow]] of Object.entries(NEEDING_SOCKET)) {
+      it(`${name} works only over a WebSocket`, async () => {
+        const database = await cluster.newDatabase(FAMILY);
+        const run = flow(target(database));
+        await (scheme === "ws" ? run : assert.rejects(run, /foreign_keys/));
+        assert.equal(await postsIn(database), left);
+      });
+    }
+
+    it("none of migrate() runs under a token for tables", async () => {
+      const database = await cluster.newDatabase(FAMILY);
+      const rights = [{ t: null, a: ["data_read", "data_add", "data_update", "data_delete"] }];
+      const narrow = await minted(database, "", { fine_grained_permissions: rights });
+      const migrate = withClient((client) => client.migrate([DELETE]));
+      await assert.rejects(migrate(target(narrow)), /token for tables/);
+      assert.equal(await postsIn(database), 1);
+    });
+
     for (const [name, [, flow]] of Object.entries(REFUSED)) {
       it(`${name} is refused`, async () => {
         const database = await cluster.newDatabase(FAMILY);
@@ -345,7 +375,11 @@ for (const scheme of ["http", "ws"]) {
       });
     }
 
-    for (const [name, [left, flow]] of Object.entries({ ...WORKING, ...REFUSED })) {
+    for (const [name, [left, flow]] of Object.entries({
+      ...WORKING,
+      ...NEEDING_SOCKET,
+      ...REFUSED,
+    })) {
       it(`${name} works with a token that has the keys off`, async () => {
         const database = await cluster.newDatabase(FAMILY);
         await flow(target(await minted(database, "?foreign_keys=off")));

@@ -64,7 +64,10 @@ public final class Shell implements AutoCloseable {
   private @Nullable String baton;
   private @Nullable DatabaseClient withKeysOff;
   private boolean inTransaction;
+
+  /** It outlasts a lost connection, since the next statements may have been typed already. */
   private boolean hasKeysOff;
+
   private boolean json;
   private boolean timer;
 
@@ -110,7 +113,6 @@ public final class Shell implements AutoCloseable {
   @Override
   public void close() {
     inTransaction = false;
-    hasKeysOff = false;
     if (baton != null) {
       database.stream(baton, List.of(), /* close= */ true).join();
       baton = null;
@@ -129,7 +131,10 @@ public final class Shell implements AutoCloseable {
       case ".schema" -> list("sql || ';'", "sql IS NOT NULL ORDER BY rowid", argument);
       case ".mode" -> json = choose(words, "json", "table");
       case ".timer" -> timer = choose(words, "on", "off");
-      case ".reconnect" -> close();
+      case ".reconnect" -> {
+        close();
+        hasKeysOff = false;
+      }
       default ->
           throw new FailedException("there is no command " + words.getFirst() + "; try .help");
     }

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.protobuf.ByteString;
 import dev.flotilla.edge.ClientLoop;
 import dev.flotilla.edge.query.Access;
 import dev.flotilla.edge.query.Queries;
@@ -17,10 +18,14 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.pipeline.KeysLeftOff;
+import dev.flotilla.storage.Records;
 import dev.flotilla.wire.catalog.Route;
+import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.Nothing;
 import dev.flotilla.wire.hrana.PipelineRequest;
+import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
+import dev.flotilla.wire.hrana.StreamResult;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +33,7 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +53,13 @@ final class SocketStream {
 
   private static final StreamRequest CLOSE =
       StreamRequest.newBuilder().setClose(Nothing.getDefaultInstance()).build();
+
+  private static final StreamRequest FIND_TABLE =
+      StreamRequest.newBuilder()
+          .setExecute(
+              Execute.newBuilder()
+                  .setStmt(Stmt.newBuilder().setSql(KeysLeftOff.ANY_TABLE).setWantRows(true)))
+          .build();
 
   /** Reading the statements of a larger pipeline would keep the loop too long. */
   private static final int MAX_READ_BYTES = 8 << 10;
@@ -214,7 +227,7 @@ final class SocketStream {
     NodeContext context = clientLoop.context();
     Duration left = Duration.ofNanos(keepAliveNanos - context.loop().nanoTime());
     if (!left.isPositive()) {
-      send(List.of(), new Buffer(), /* leavesKeysOff= */ false);
+      send(List.of(), new Buffer(), _ -> false);
     } else if (!hasReminder) {
       hasReminder = true;
       context
@@ -259,10 +272,7 @@ final class SocketStream {
       return;
     }
     List<Pending> pipeline = nextPipeline();
-    Buffer requests = new Buffer();
-    for (Pending pending : pipeline) {
-      WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
-    }
+    Buffer requests = encode(pipeline);
     boolean mayTurnKeysOff = mayTurnKeysOff(requests);
     KeysLeftOff keys =
         mayTurnKeysOff && requests.size() <= MAX_READ_BYTES
@@ -276,8 +286,35 @@ final class SocketStream {
       return;
     }
     hold = null;
-    // A dump's stream may close later, and only its host knows whether it is one.
-    send(pipeline, requests, keys != null && keys.areWantedOff() && !keys.endsWithCommit());
+    // In a transaction SQLite ignores the PRAGMA, and a query of ours would pin a snapshot.
+    if (!mayLeaveKeysOff || BatonFlags.parse(baton).getContext() != 0) {
+      send(pipeline, requests, _ -> false);
+    } else if ((keys == null || keys.endsWithCommit()) && !isClosing) {
+      // It may be a dump, whose stream may close later only if the database had no tables.
+      pipeline.addFirst(
+          new Pending(FIND_TABLE, pipeline.getFirst().access(), new CompletableFuture<>()));
+      send(pipeline, encode(pipeline), results -> hasRow(results.getFirst()));
+    } else {
+      send(pipeline, requests, _ -> keys != null);
+    }
+  }
+
+  private static Buffer encode(List<Pending> pipeline) {
+    Buffer requests = new Buffer();
+    for (Pending pending : pipeline) {
+      WireWriter.message(requests, PipelineRequest.REQUESTS_FIELD_NUMBER, pending.request());
+    }
+    return requests;
+  }
+
+  private static boolean hasRow(EncodedResult result) {
+    ByteString encoded = ByteString.copyFrom(result.answer(), result.from(), result.sizeBytes());
+    return Records.parse(StreamResult.parser(), encoded)
+            .getOk()
+            .getExecute()
+            .getResult()
+            .getRowsCount()
+        > 0;
   }
 
   private boolean mayTurnKeysOff(Buffer requests) {
@@ -295,7 +332,8 @@ final class SocketStream {
   }
 
   /** {@code leavesKeysOff} is what its statements say. Only the baton shows that they have. */
-  private void send(List<Pending> pipeline, Buffer requests, boolean leavesKeysOff) {
+  private void send(
+      List<Pending> pipeline, Buffer requests, Predicate<List<EncodedResult>> leavesKeysOff) {
     busy = true;
     hasLeftKeysOff &= pipeline.isEmpty();
     Access leave = pipeline.isEmpty() ? access.get() : pipeline.getFirst().access();
@@ -305,7 +343,7 @@ final class SocketStream {
           List<EncodedResult> results = EncodedResult.allIn(result.answer());
           checkState(results.size() == pipeline.size(), "a host has left results out");
           baton = EncodedResult.batonIn(result.answer());
-          hasLeftKeysOff |= leavesKeysOff && BatonFlags.carriesKeysOff(baton);
+          hasLeftKeysOff |= leavesKeysOff.test(results) && BatonFlags.carriesKeysOff(baton);
           reportIfKeysOffLost();
           answeredBy = result.database();
           answeredBytes += result.answer().size();

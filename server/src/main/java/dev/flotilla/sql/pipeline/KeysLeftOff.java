@@ -29,6 +29,11 @@ public final class KeysLeftOff {
           + " they could then delete child rows. Instead, "
           + ForeignKeysPragma.REMEDY;
 
+  /** If this finds none before a dump runs, the dump may close its stream. */
+  public static final String ANY_TABLE =
+      "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'"
+          + " LIMIT 1";
+
   private static final byte[] NAME = ForeignKeysPragma.NAME.getBytes(US_ASCII);
 
   /** The name's underscore is its rarest character, and has no other case. */
@@ -38,6 +43,7 @@ public final class KeysLeftOff {
   private boolean inTransaction;
   private boolean areOff;
   private boolean areWantedOff;
+  private boolean wereAskedOff;
   private boolean endsWithCommit;
 
   private KeysLeftOff(Map<Integer, String> storedSql, boolean inTransaction) {
@@ -84,6 +90,10 @@ public final class KeysLeftOff {
       }
     }
     return reader;
+  }
+
+  boolean wereAskedOff() {
+    return wereAskedOff;
   }
 
   boolean areOff() {
@@ -165,5 +175,6 @@ public final class KeysLeftOff {
       areOff = !turnsOn;
     }
     areWantedOff = areOff && !turnsOn;
+    wereAskedOff |= !turnsOn;
   }
 }

@@ -1,10 +1,12 @@
 package dev.flotilla.sql.pipeline;
 
+import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_AUTH;
 import static dev.flotilla.sql.resource.SqlFailure.Code.SQLITE_CONSTRAINT;
 
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.sql.alter.OwnStatements;
 import dev.flotilla.sql.connection.PipelineTerms;
+import dev.flotilla.sql.resource.SqlFailure;
 import dev.flotilla.sql.resource.StoredSql;
 import org.jspecify.annotations.Nullable;
 
@@ -16,51 +18,49 @@ import org.jspecify.annotations.Nullable;
  * <p>A dump may close its stream so, if its database has no tables whose rows could be lost.
  */
 final class KeysRule {
-  private static final String ANY_TABLE =
-      "SELECT name FROM main.sqlite_schema WHERE type = 'table' AND name NOT GLOB 'sqlite_*'"
-          + " LIMIT 1";
-
   private final SqlSession session;
   private final StoredSql storedSql;
   private final PipelineTerms terms;
+  private final IgnoredKeysPragma ignoredPragma;
   private boolean cameWithStoredSql;
   private boolean hasChecked;
   private boolean applies;
 
-  /** Why the setting would not last, if the pipeline is refused. */
-  private @Nullable String reason;
+  private @Nullable SqlFailure refusal;
 
-  KeysRule(SqlSession session, StoredSql storedSql, PipelineTerms terms) {
+  KeysRule(
+      SqlSession session,
+      StoredSql storedSql,
+      PipelineTerms terms,
+      IgnoredKeysPragma ignoredPragma) {
     this.session = session;
     this.storedSql = storedSql;
     this.terms = terms;
+    this.ignoredPragma = ignoredPragma;
   }
 
   void start() {
     cameWithStoredSql = storedSql.bytes() > 0;
     hasChecked = false;
     applies = false;
-    reason = null;
+    refusal = null;
   }
 
   /** Call it before each request that runs SQL. It refuses all of them or none. */
   void check(Buffer requests) {
     if (!hasChecked) {
-      // A reader has nothing to lose, and a token for tables is refused the PRAGMA itself.
-      applies =
-          !terms.isReadOnly()
-              && terms.tableRules() == null
-              && !terms.beginsWithKeysOff()
-              && session.hasForeignKeys();
+      // A reader has nothing to lose.
+      applies = !terms.isReadOnly() && !terms.beginsWithKeysOff() && session.hasForeignKeys();
       if (applies && (cameWithStoredSql || KeysLeftOff.mayBeIn(requests))) {
-        reason = reasonToRefuse(requests);
+        refusal = refusalOf(requests);
       }
       hasChecked = true;
     }
-    if (reason != null) {
-      throw SQLITE_CONSTRAINT.because(
-          "nothing was run: PRAGMA foreign_keys = OFF %s, %s"
-              .formatted(reason, KeysLeftOff.CONSEQUENCE));
+    if (refusal != null) {
+      // A stream that cannot be packed needs its connection.
+      var _ = session.runner();
+      ignoredPragma.onRefused();
+      throw refusal;
     }
   }
 
@@ -69,23 +69,37 @@ final class KeysRule {
     return applies && terms.mayCloseUnseen() && !session.hasForeignKeys();
   }
 
-  private @Nullable String reasonToRefuse(Buffer requests) {
+  private @Nullable SqlFailure refusalOf(Buffer requests) {
     boolean closes = Pipeline.hasClose(requests);
-    if (!closes && !terms.mayCloseUnseen()) {
+    if (!closes && !terms.mayCloseUnseen() && terms.tableRules() == null) {
       return null;
     }
     KeysLeftOff keys = KeysLeftOff.by(requests, storedSql.texts(), session.inTransaction());
+    if (terms.tableRules() != null) {
+      // The other steps of a migration do not wait for the PRAGMA's outcome.
+      return keys.wereAskedOff()
+          ? SQLITE_AUTH.because(
+              "nothing was run: a token for tables cannot turn foreign_keys off; use one for the"
+                  + " whole database")
+          : null;
+    }
     if (!closes) {
-      return keys.areOff() ? "cannot outlast a request over HTTP" : null;
+      return keys.areOff() ? lost("cannot outlast a request over HTTP") : null;
     }
     return keys.areWantedOff() && !(keys.endsWithCommit() && hasNoTables())
-        ? "would end with this request's stream"
+        ? lost("would end with this request's stream")
         : null;
+  }
+
+  private static SqlFailure lost(String reason) {
+    return SQLITE_CONSTRAINT.because(
+        "nothing was run: PRAGMA foreign_keys = OFF %s, %s"
+            .formatted(reason, KeysLeftOff.CONSEQUENCE));
   }
 
   private boolean hasNoTables() {
     terms.beforeLongWork();
     return !session.inTransaction()
-        && new OwnStatements(session.runner(), terms).column(ANY_TABLE).isEmpty();
+        && new OwnStatements(session.runner(), terms).column(KeysLeftOff.ANY_TABLE).isEmpty();
   }
 }

@@ -87,7 +87,7 @@ final class Pipeline {
     this.terms = terms;
     this.answer = terms.answer();
     this.statement = new StatementRequest(storedSql);
-    this.keysRule = new KeysRule(session, storedSql, terms);
+    this.keysRule = new KeysRule(session, storedSql, terms, ignoredPragma);
     this.keptColumns = new KeptColumns(terms);
     terms.setMayHaveLostStream(this::isServerless);
   }
@@ -462,6 +462,15 @@ final class Pipeline {
       }
     }
     return false;
+  }
+
+  /** Whether it must remember that its stream was refused a PRAGMA. */
+  boolean tiesStream() {
+    return ignoredPragma.wasRefused();
+  }
+
+  void onStreamEnded() {
+    ignoredPragma.onStreamEnded();
   }
 
   boolean closedStream() {

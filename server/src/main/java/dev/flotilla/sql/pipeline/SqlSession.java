@@ -203,7 +203,8 @@ final class SqlSession implements Session {
   @Override
   public @Nullable StreamState pack() {
     StreamState.Builder packed = StreamState.newBuilder();
-    if (connection != null && (hasTurnedKeysOn() || !connection.runner().pack(packed))) {
+    if (connection != null
+        && (hasTurnedKeysOn() || pipeline.tiesStream() || !connection.runner().pack(packed))) {
       return null;
     }
     if (carried != null) {
@@ -224,7 +225,8 @@ final class SqlSession implements Session {
 
   @Override
   public boolean isTied() {
-    return connection != null && (connection.runner().isTied() || hasTurnedKeysOn());
+    return connection != null
+        && (connection.runner().isTied() || hasTurnedKeysOn() || pipeline.tiesStream());
   }
 
   @Override
@@ -259,6 +261,7 @@ final class SqlSession implements Session {
     carried = null;
     storedSql.clear();
     pipeline.drop();
+    pipeline.onStreamEnded();
     if (open != null) {
       try {
         open.giveBack(sound, runsAgain);

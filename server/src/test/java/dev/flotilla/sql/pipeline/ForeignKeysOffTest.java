@@ -143,6 +143,32 @@ final class ForeignKeysOffTest extends SessionFixture {
   }
 
   @Test
+  void afterThatRefusalNoWriteCascadesUntilTheStreamAsksForThemAgain() {
+    Client client = overHttp();
+    assertThat(client.error(OFF)).contains(LOST);
+
+    assertThat(client.session.pack()).isNull();
+    assertThat(client.session.isTied()).isTrue();
+    client.run("INSERT INTO log VALUES (1, 1)", "BEGIN", "COMMIT");
+    assertThat(client.error("DELETE FROM parent")).contains("was refused", "--foreign-keys-off");
+    assertThat(children()).isEqualTo("1");
+    client.run(ON);
+    assertThat(client.session.pack()).isNotNull();
+    client.run("DELETE FROM parent");
+    assertThat(children()).isEmpty();
+  }
+
+  @Test
+  void theSessionsNextStreamKnowsNothingOfIt() {
+    Client client = overHttp();
+    assertThat(errorsOf(client, execute(OFF), CLOSE)).hasSize(1);
+    client.session.reset();
+
+    client.run("DELETE FROM parent");
+    assertThat(children()).isEmpty();
+  }
+
+  @Test
   void oneThatTurnsThemOnAgainKeepsItsStream() {
     Client client = overHttp();
 

@@ -144,6 +144,9 @@ final class MisledClientsTest extends SessionFixture {
     }
     client.run("INSERT OR IGNORE INTO parent VALUES (9)");
     assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).isEmpty();
+
+    client.session.reset();
+    assertThat(errorIfTracked(client, "SELECT last_insert_rowid()")).contains("is not known");
   }
 
   @Test
