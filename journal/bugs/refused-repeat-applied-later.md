@@ -16,10 +16,14 @@ So such an answer now logs an `UnusedKey`, which is kept, moved and forgotten as
 
 - To keep the refusal as the key's answer is simplest. But the manual promises that a request which wrote nothing leaves its key unused, and programs retry under it once the money is there.
 - A note in the leader's memory costs no entry. But a new leader would know nothing, and could only refuse every keyed write that is older than its term. Those are the very writes that a failover must serve.
-- To compare wall clocks would let a clock decide a payment. Two tries at one edge are compared by its own clock. Otherwise the host asks the edge how old the try is, and counts the question's whole round trip against it.
+- To compare wall clocks would let a clock decide a payment. Two tries at one edge are compared by its own clock. Otherwise the host asks each edge how old its try is, and counts both round trips against the new one.
 - To refuse an earlier try outright would fail one of two twins that both change nothing. So it runs, and is refused only if it would commit.
 
 A request can lie unread at a paused edge, so its arrival is dated by the kernel, and not by the edge's reading of it.
 
+**A try that failed.** At first only the new try's edge was asked, and after a move it had to be newer than the move. We took that for rare. A tester saw 18 of 1,152 sound retries get 503 in 46 moves, since each had waited at the move's gate.
+The same tester hid a `COMMIT` behind a semicolon, so a request is now spared its entry only if every statement is of a kind that cannot commit.
+
 **What is left.** A try that is held up before any edge, by a client that keeps its connection open, cannot be told from a new repeat: both are the same bytes, and come after the answer.
-A refusal of the token is not logged, or a dead token could fill a database's room for keys. Nor is anything logged while the disk is in its reserve.
+A refusal that comes before the SQL is not logged, as for a token, `block_reads` or a missing operation. Otherwise a dead token or a public app key could fill a database's room for keys. A tester has shown the first try pay after the last two.
+Nor is anything logged while the disk is in its reserve.

@@ -155,7 +155,10 @@ public final class EdgeInquiries {
   }
 
   private Attempts answerHere(List<Attempt> attempts) {
-    Attempts.Builder answer = Attempts.newBuilder().setClock(clock.at(loop.nanoTime()));
+    Attempts.Builder answer = Attempts.newBuilder();
+    if (!attempts.isEmpty() && own.stream().anyMatch(edge -> edge.hasMade(attempts.getFirst()))) {
+      answer.setClock(clock.at(loop.nanoTime()));
+    }
     for (Attempt attempt : attempts) {
       switch (judge(attempt)) {
         case AWAITED -> answer.addAttempts(attempt);

@@ -13,9 +13,11 @@ import dev.flotilla.protocol.EdgeCalls;
 import dev.flotilla.protocol.NodeClock;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.shard.Attempt;
 import dev.flotilla.wire.shard.Attempts;
 import dev.flotilla.wire.shard.UnusedKey;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +36,14 @@ public final class EarlierTries implements LeaderFeature {
   private static final Duration ASK_TIMEOUT = Duration.ofSeconds(2);
 
   /** A slow answer can leave the order open, and the next may be quicker. */
-  private static final int MAX_QUESTIONS = 3;
+  private static final int MAX_ROUNDS = 3;
+
+  /** When a try reached its edge, by this node's clock. */
+  private record Arrival(long earliestNanos, long latestNanos) {
+    boolean isAfter(Arrival other) {
+      return earliestNanos - other.latestNanos > 0;
+    }
+  }
 
   private final NodeContext context;
   private final ShardLeader leader;
@@ -72,6 +81,7 @@ public final class EarlierTries implements LeaderFeature {
     }
     return UnusedKey.newBuilder()
         .setEdge(call.edge)
+        .setEdgeNode(call.edgeNode)
         .setArrivedAt(call.arrivedAt)
         .setLeader(id)
         .setLeaderNanos(context.loop().nanoTime())
@@ -88,37 +98,66 @@ public final class EarlierTries implements LeaderFeature {
    * client has gone, as that of a try which was held up on its way to the edge usually has.
    */
   public CompletableFuture<Boolean> isOvertaken(QueryCall call, UnusedKey unused) {
-    return ask(call, unused, /* question= */ 1);
-  }
-
-  private CompletableFuture<Boolean> ask(QueryCall call, UnusedKey unused, int question) {
-    long askedNanos = context.loop().nanoTime();
-    Attempts asked =
-        Attempts.newBuilder().addAttempts(call.toAttempt()).setCheckClients(question == 1).build();
-    return context
-        .network()
-        .call(call.edgeNode, EdgeCalls.AWAITED, asked, ASK_TIMEOUT)
-        .exceptionally(_ -> Attempts.newBuilder().addUnanswered(call.toAttempt()).build())
-        .thenCompose(answer -> {
-          if (answer.getAttemptsCount() == 0) {
-            return failedFuture(
-                answer.getUnansweredCount() > 0
-                    ? Code.FENCED.because("the request's edge was out of reach")
-                    : Code.UNAVAILABLE.because("a repeated request lost touch with its client"));
-          }
+    long notedNanos = unused.getLeader() == id ? unused.getLeaderNanos() : inheritedNanos;
+    return askAbout(call, /* checkClient= */ true)
+        .thenCompose(arrival -> {
           if (call.edge == unused.getEdge()) {
             return completedFuture(call.arrivedAt - unused.getArrivedAt() < 0);
           }
-          // The edge read its clock at some time between the question and now.
-          long ageNanos = answer.getClock() - call.arrivedAt;
-          long noteNanos = unused.getLeader() == id ? unused.getLeaderNanos() : inheritedNanos;
-          if (askedNanos - ageNanos - noteNanos > 0) {
-            return completedFuture(false);
-          }
-          boolean isEarlier = context.loop().nanoTime() - ageNanos - noteNanos <= 0;
-          return isEarlier || question == MAX_QUESTIONS
-              ? completedFuture(true)
-              : ask(call, unused, question + 1);
+          return arrival.earliestNanos - notedNanos > 0
+              ? completedFuture(false)
+              : compare(call, unused, /* round= */ 1);
         });
+  }
+
+  /** Asks both edges. If the other has gone, the call cannot be shown to be the later. */
+  private CompletableFuture<Boolean> compare(QueryCall call, UnusedKey unused, int round) {
+    long askedNanos = context.loop().nanoTime();
+    Attempt any = Attempt.newBuilder().setEdge(unused.getEdge()).build();
+    CompletableFuture<Optional<Arrival>> other =
+        ask(unused.getEdgeNode(), any, /* checkClient= */ false)
+            .thenApply(answer ->
+                answer.getClock() == 0
+                    ? Optional.empty()
+                    : Optional.of(arrival(askedNanos, answer, unused.getArrivedAt())));
+    return askAbout(call, /* checkClient= */ false)
+        .thenCompose(own ->
+            other.thenCompose(noted -> {
+              if (noted.isPresent() && own.isAfter(noted.get())) {
+                return completedFuture(false);
+              }
+              return noted.isEmpty() || noted.get().isAfter(own) || round == MAX_ROUNDS
+                  ? completedFuture(true)
+                  : compare(call, unused, round + 1);
+            }));
+  }
+
+  private CompletableFuture<Arrival> askAbout(QueryCall call, boolean checkClient) {
+    long askedNanos = context.loop().nanoTime();
+    return ask(call.edgeNode, call.toAttempt(), checkClient)
+        .thenCompose(answer -> {
+          if (answer.getAttemptsCount() > 0) {
+            return completedFuture(arrival(askedNanos, answer, call.arrivedAt));
+          }
+          return failedFuture(
+              answer.getUnansweredCount() > 0
+                  ? Code.FENCED.because("the request's edge was out of reach")
+                  : Code.UNAVAILABLE.because("a repeated request lost touch with its client"));
+        });
+  }
+
+  private CompletableFuture<Attempts> ask(String node, Attempt attempt, boolean checkClient) {
+    Attempts question =
+        Attempts.newBuilder().addAttempts(attempt).setCheckClients(checkClient).build();
+    return context
+        .network()
+        .call(node, EdgeCalls.AWAITED, question, ASK_TIMEOUT)
+        .exceptionally(_ -> Attempts.newBuilder().addUnanswered(attempt).build());
+  }
+
+  /** The edge read its clock at some time between the question and now. */
+  private Arrival arrival(long askedNanos, Attempts answer, long arrivedAt) {
+    long ageNanos = answer.getClock() - arrivedAt;
+    return new Arrival(askedNanos - ageNanos, context.loop().nanoTime() - ageNanos);
   }
 }

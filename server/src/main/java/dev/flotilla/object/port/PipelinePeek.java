@@ -15,6 +15,7 @@ import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StoreSql;
 import dev.flotilla.wire.hrana.StreamRequest;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What can be told of an encoded pipeline without running it. For one thread. */
@@ -123,7 +124,9 @@ public final class PipelinePeek {
   }
 
   private boolean staysInTransaction(@Nullable WireReader text) {
-    if (text != null && startsWithOneOf(text, ENDINGS)) {
+    // Any other statement could be a COMMIT, however it is spelled.
+    if (text != null
+        && Stream.of(BEGIN, QUERIES, WITH, WRITES).noneMatch(it -> startsWithOneOf(text, it))) {
       return false;
     }
     leavesTransaction |= !isStoring && text != null && startsWithOneOf(text, BEGIN);

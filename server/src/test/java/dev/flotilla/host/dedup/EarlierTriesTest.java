@@ -9,10 +9,12 @@ import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A payment is repeated and refused, while its first try is held up. Both clients still wait. */
@@ -68,6 +70,28 @@ class EarlierTriesTest extends OneDatabase {
     rig.run(database, INSERT);
 
     assertThat(paid(rig.run(pay(edge, next)))).isOne();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FAILOVER", "MOVE"})
+  void aLaterTryThatWaitsForANewLeaderPays(Event event) {
+    rig.run(pay(EDGE, arrive()));
+    rig.run(database, INSERT);
+    long later = arrive();
+    pass(event);
+
+    assertThat(paid(rig.run(pay(OTHER_EDGE, later)))).isOne();
+  }
+
+  @Test
+  void soDoesARepeatThatItsFirstTryHasReachedTheLeaderBefore() {
+    long first = arrive();
+    long repeat = arrive();
+    world.runFor(Duration.ofMillis(20));
+    rig.run(pay(EDGE, first));
+    rig.run(database, INSERT);
+
+    assertThat(paid(rig.run(pay(OTHER_EDGE, repeat)))).isOne();
   }
 
   @Test
@@ -134,10 +158,13 @@ class EarlierTriesTest extends OneDatabase {
   @CsvSource({
     "SELECT 1, false",
     "BEGIN;DELETE FROM t, false",
-    "BEGIN;DELETE FROM t WHERE 0;COMMIT, true"
+    "BEGIN;DELETE FROM t WHERE 0;COMMIT, true",
+    "BEGIN;DELETE FROM t WHERE 0;/* */:COMMIT, true"
   })
   void onlyARequestThatCouldCommitCostsAnEntry(String script, boolean isLogged) {
-    rig.run(keyed(rig.open(database, script.split(";", -1)), EDGE, arrive()));
+    String[] statements =
+        Stream.of(script.split(";", -1)).map(it -> it.replace(':', ';')).toArray(String[]::new);
+    rig.run(keyed(rig.open(database, statements), EDGE, arrive()));
 
     assertThat(
             rig.leader("a")
