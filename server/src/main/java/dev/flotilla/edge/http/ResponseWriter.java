@@ -167,6 +167,7 @@ final class ResponseWriter {
     if (bytes == 0) {
       return;
     }
+    connection.tab.add(bytes);
     if (tenant.equals(Budget.NOBODY)) {
       budget.hold(bytes);
     } else {

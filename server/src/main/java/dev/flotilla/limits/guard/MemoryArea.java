@@ -12,7 +12,7 @@ public enum MemoryArea {
   SQLITE(100, 100, 125),
 
   /** The network's buffers. Netty keeps those that are free, so no bar waits for them to fall. */
-  DIRECT(70, 70, 100);
+  DIRECT(70, 70, 85);
 
   /** A reading above this is looked into. */
   final int alarmPercent;
@@ -20,7 +20,7 @@ public enum MemoryArea {
   /** With this much in use, and not garbage, the area is short. */
   final int shortPercent;
 
-  /** With this much, nobody who has been barred is let in again. */
+  /** With this much, there may be no time for another round. */
   final int criticalPercent;
 
   MemoryArea(int alarmPercent, int shortPercent, int criticalPercent) {

@@ -227,7 +227,9 @@ public final class MemoryWatch {
   private void endOldestBar() {
     Blame blame = bars.removeFirst().blame;
     for (AreaAlarm alarm : alarms) {
-      if (alarm.isOver(alarm.area.criticalPercent) && isStillCritical(alarm)) {
+      if (alarm.area != MemoryArea.DIRECT
+          && alarm.isOver(alarm.area.criticalPercent)
+          && isStillCritical(alarm)) {
         LOG.warn("Memory is still short: {}. Still barring {}", state(alarm), blame);
         Blame all = bars.stream().map(Bar::blame).reduce(blame, Blame::and);
         bars.clear();

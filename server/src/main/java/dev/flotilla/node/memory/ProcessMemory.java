@@ -4,7 +4,6 @@ import com.sun.management.ThreadMXBean;
 import dev.flotilla.limits.guard.MemoryArea;
 import dev.flotilla.limits.guard.MemoryProbe;
 import dev.flotilla.sqlite.CallingThread;
-import io.netty.util.internal.PlatformDependent;
 import java.lang.management.BufferPoolMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
@@ -49,8 +48,7 @@ public final class ProcessMemory implements MemoryProbe {
     return switch (area) {
       case HEAP -> oldGeneration.stream().mapToLong(pool -> pool.getUsage().getUsed()).sum();
       case SQLITE -> CallingThread.allocatedByAll();
-      // Netty counts what it allocates past the JDK, and gives -1 if it does not do that.
-      case DIRECT -> buffers.getMemoryUsed() + Math.max(0, PlatformDependent.usedDirectMemory());
+      case DIRECT -> buffers.getMemoryUsed();
     };
   }
 

@@ -243,7 +243,7 @@ class MemoryWatchTest {
   @Test
   void networkBuffersThatStayAllocatedKeepNobodyBarred() {
     keep(HEAVY, 200 * MIB);
-    memory.grow(MemoryArea.DIRECT, 950 * MIB);
+    memory.grow(MemoryArea.DIRECT, 1_100 * MIB);
     watch.review();
     assertThat(guard.bars(HEAVY)).isTrue();
 
