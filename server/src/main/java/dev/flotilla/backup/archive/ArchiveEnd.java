@@ -7,6 +7,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -56,6 +57,11 @@ public final class ArchiveEnd {
    * object must not stop the backup, so only its position counts, and the one before it is asked.
    */
   public boolean isIn(TermHistory history, long era) {
+    return isIn(history, era, (_, _) -> {});
+  }
+
+  /** The same, and it tells of each damaged object that it meets. */
+  public boolean isIn(TermHistory history, long era, BiConsumer<Point, Failure> onDamage) {
     for (Stamped object : objects) {
       if (object.point().era() < era) {
         break;
@@ -70,6 +76,7 @@ public final class ArchiveEnd {
         if (failure.code() != Code.CONFLICT) {
           throw failure;
         }
+        onDamage.accept(object.point(), failure);
       }
     }
     return true;

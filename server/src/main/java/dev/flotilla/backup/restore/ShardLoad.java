@@ -23,6 +23,7 @@ import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.shard.Shard;
 import dev.flotilla.storage.Batch;
+import dev.flotilla.storage.DiskUse;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.wire.backup.FeedQuery;
@@ -39,7 +40,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +53,14 @@ final class ShardLoad {
 
   private static final Duration CATALOG_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration FEED_TIMEOUT = Duration.ofMinutes(1);
+
+  /**
+   * A step takes no more entries once it has this many bytes, since room is checked between steps.
+   */
+  private static final int STEP_BYTES = 1 << 20;
+
+  /** How long a compaction may take to give room back. */
+  private static final int ROOM_SECONDS = 30;
 
   /** The log has the rest. */
   private static final int NAMED_DAMAGE = 20;
@@ -91,8 +99,30 @@ final class ShardLoad {
     return progress.build();
   }
 
-  /** It takes the first origin that has anything of the shard. */
+  /** A load that fails gives its room back. */
   void run(List<Origin> origins) {
+    try {
+      loadFromFirst(origins);
+    } catch (Failure failure) {
+      onLoop.run(() -> {
+        if (target.isUndisturbed()) {
+          discard();
+        }
+      });
+      throw failure;
+    }
+  }
+
+  /** On the loop. */
+  private void discard() {
+    Batch batch = new Batch();
+    byte[] keys = new Key().int32(shard).bytes();
+    batch.deleteRange(Space.STATE, keys, Key.after(keys));
+    target.write(batch);
+  }
+
+  /** It takes the first origin that has anything of the shard. */
+  private void loadFromFirst(List<Origin> origins) {
     for (Origin origin : origins) {
       Backup backup = open(origin);
       if (order.getIfAny() || !origin.equals(origins.getLast())) {
@@ -221,11 +251,8 @@ final class ShardLoad {
         throw ofEarlierEra(chain);
       }
       index = chain.end().index();
-      Batch cleanSlate = new Batch();
-      byte[] keys = new Key().int32(shard).bytes();
-      cleanSlate.deleteRange(Space.STATE, keys, Key.after(keys));
       onLoop.run(() -> {
-        target.write(cleanSlate);
+        discard();
         progress
             .setBytes(0)
             .setTotalBytes(snapshotBytes + chain.logBytes())
@@ -250,6 +277,7 @@ final class ShardLoad {
   }
 
   private void write(Part part) {
+    awaitRoom();
     List<List<ByteString>> values = Lists.partition(part.getValuesList(), STEP_ITEMS);
     List<List<ByteString>> keys = Lists.partition(part.getKeysList(), STEP_ITEMS);
     for (int i = 0; i < keys.size(); i++) {
@@ -260,16 +288,45 @@ final class ShardLoad {
   }
 
   private void apply(Stream<Archive.Logged> commands) {
-    commands
-        .gather(Gatherers.windowFixed(STEP_ITEMS))
-        .forEachOrdered(step -> {
-          onLoop.run(() -> {
-            step.forEach(command -> target.apply(command.index(), command.bytes()));
-            // Changed records would otherwise pile up in memory, and then hold the loop.
-            target.checkpoint();
-          });
-          pace(step.stream().mapToLong(command -> command.bytes().size()).sum());
-        });
+    List<Archive.Logged> step = new ArrayList<>();
+    commands.forEachOrdered(command -> {
+      step.add(command);
+      if (step.size() == STEP_ITEMS || bytesOf(step) >= STEP_BYTES) {
+        applyStep(step);
+        step.clear();
+      }
+    });
+    if (!step.isEmpty()) {
+      applyStep(step);
+    }
+  }
+
+  private void applyStep(List<Archive.Logged> step) {
+    awaitRoom();
+    onLoop.run(() -> {
+      step.forEach(command -> target.apply(command.index(), command.bytes()));
+      // Changed records would otherwise pile up in memory, and then hold the loop.
+      target.checkpoint();
+    });
+    pace(bytesOf(step));
+  }
+
+  private static long bytesOf(List<Archive.Logged> step) {
+    return step.stream().mapToLong(command -> command.bytes().size()).sum();
+  }
+
+  /**
+   * It takes as much of the disk as a replica that catches up may, so the host's other shards live.
+   */
+  private void awaitRoom() {
+    for (int second = 0; !context.store().room().allows(DiskUse.ORDINARY); second++) {
+      if (second == ROOM_SECONDS) {
+        throw Code.CONFLICT.because(
+            "the disk of %s has no room for it; make room there, and restore it again"
+                .formatted(context.name()));
+      }
+      onLoop.threads().sleep(Duration.ofSeconds(1));
+    }
   }
 
   /** Waiting for the disk keeps the load from outrunning it. */

@@ -1,26 +1,32 @@
 package dev.flotilla.backup.upload;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Comparators;
 import dev.flotilla.backup.archive.Archive;
+import dev.flotilla.backup.archive.Point;
+import dev.flotilla.backup.archive.Segment;
 import dev.flotilla.backup.archive.SnapshotParts;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.backup.IndexedPart;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads back the parts of an archive's newest snapshot, since one that rots would spoil every later
- * snapshot that shares it. The date and a part's name say when it is due, so a new leader goes on
- * where the last one was.
+ * snapshot that shares it, and the segments after it, since one of those spoils all later ones. The
+ * date and an object's name say when it is due, so a new leader goes on where the last one was.
  */
 final class PartChecks {
   private static final Logger LOG = LoggerFactory.getLogger(PartChecks.class);
@@ -34,6 +40,9 @@ final class PartChecks {
    * By name, what is wrong with each part that the next snapshot must upload again. For any thread.
    */
   final Map<String, String> damaged = new ConcurrentHashMap<>();
+
+  /** By its end, what is wrong with each segment that a snapshot must get past. For any thread. */
+  private final Map<Point, String> damagedLog = new ConcurrentHashMap<>();
 
   private final Archive archive;
   private final UploadServices services;
@@ -65,6 +74,22 @@ final class PartChecks {
     }
   }
 
+  /** For any thread. */
+  void onDamagedSegment(Point end, Failure cause) {
+    damagedLog.put(end, warn(cause));
+  }
+
+  /** Forgets the damage that a snapshot with these parts does not need. */
+  void onSnapshot(Point snapshot, List<IndexedPart> index) {
+    damaged.keySet().retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
+    damagedLog.keySet().removeIf(end -> !end.isAfter(snapshot.position()));
+  }
+
+  /** What calls for a new snapshot. For any thread. */
+  List<String> damage() {
+    return Stream.concat(damaged.values().stream(), damagedLog.values().stream()).toList();
+  }
+
   void close() {
     isClosed = true;
   }
@@ -80,8 +105,14 @@ final class PartChecks {
     boolean isSound = true;
     try {
       for (IndexedPart part : parts.indexOf(newest.point())) {
-        if (!isClosed && Math.floorMod(slice - part.getName().hashCode(), SLICES) < due) {
-          isSound &= check(parts, part);
+        if (isDue(slice - part.getName().hashCode(), due)) {
+          isSound &= check(() -> parts.read(part), it -> damaged.put(part.getName(), warn(it)));
+        }
+      }
+      for (Segment segment : archive.segmentsAfter(newest.point()).toList()) {
+        if (isDue(slice - segment.end().index(), due)) {
+          isSound &=
+              check(() -> archive.entries(segment), it -> onDamagedSegment(segment.end(), it));
         }
       }
       checkedSlice = isSound ? slice : slice - SLICES;
@@ -95,17 +126,25 @@ final class PartChecks {
     }
   }
 
-  private boolean check(SnapshotParts parts, IndexedPart part) {
+  private boolean isDue(long turn, long dueSlices) {
+    return !isClosed && Math.floorMod(turn, SLICES) < dueSlices;
+  }
+
+  private static boolean check(Supplier<?> reading, Consumer<Failure> onDamage) {
     try {
-      var _ = parts.read(part);
+      var _ = reading.get();
       return true;
     } catch (Failure failure) {
       if (failure.code() != Code.CONFLICT) {
         throw failure;
       }
-      LOG.warn("The backup of {} needs a new snapshot: {}", archive.title(), failure.getMessage());
-      damaged.put(part.getName(), failure.getMessage());
+      onDamage.accept(failure);
       return false;
     }
+  }
+
+  private String warn(Failure cause) {
+    LOG.warn("The backup of {} needs a new snapshot: {}", archive.title(), cause.getMessage());
+    return cause.getMessage();
   }
 }

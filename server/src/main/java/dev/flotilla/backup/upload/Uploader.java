@@ -2,7 +2,6 @@ package dev.flotilla.backup.upload;
 
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.stream.Collectors.toSet;
 
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
@@ -214,7 +213,7 @@ final class Uploader {
 
   /** What is wrong with the objects that it is about to replace. */
   Stream<String> damage() {
-    return Stream.concat(partChecks.damaged.values().stream(), manifestDamage.stream());
+    return Stream.concat(partChecks.damage().stream(), manifestDamage.stream());
   }
 
   /** What has last held it up, or empty. */
@@ -383,11 +382,8 @@ final class Uploader {
       return null;
     }
     List<IndexedPart> index = SnapshotParts.indexOf(newest, manifest);
-    partChecks
-        .damaged
-        .keySet()
-        .retainAll(index.stream().map(IndexedPart::getName).collect(toSet()));
-    return partChecks.damaged.isEmpty() && new SnapshotParts(archive).areAllThere(index)
+    partChecks.onSnapshot(newest, index);
+    return partChecks.damage().isEmpty() && new SnapshotParts(archive).areAllThere(index)
         ? new Base(
             newest, manifest.getBytes(), BucketListing.fingerprints(index), new AtomicBoolean())
         : null;
@@ -395,7 +391,7 @@ final class Uploader {
 
   private boolean isReviewDue() {
     Base from = base;
-    if (from != null && (from.isDoubted().get() || !partChecks.damaged.isEmpty())) {
+    if (from != null && (from.isDoubted().get() || !partChecks.damage().isEmpty())) {
       return true;
     }
     return isOver(reviewPeriod, reviewedNanos)
@@ -418,7 +414,7 @@ final class Uploader {
       throw foreign();
     }
     boolean isKnown = tail != null && end.isAt(tail.end());
-    if (isKnown || end.isIn(calls::termIdAt, era)) {
+    if (isKnown || end.isIn(calls::termIdAt, era, partChecks::onDamagedSegment)) {
       for (Point fork : forks) {
         calls.confirmLeadership();
         archive.forgetFork(fork);

@@ -503,6 +503,27 @@ class UploaderTest {
     assertThat(archive.latest().end().position()).isEqualTo(source.last());
   }
 
+  /** A new leader reads the last segment. Any other is met by the reading back. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSegmentThatIsFoundDamagedBringsASnapshot(boolean isLast) {
+    write(100);
+    run(6);
+    List<String> log = store.names("/log/");
+    (isLast ? log.subList(log.size() - 1, log.size()) : log.subList(0, log.size() - 1))
+        .forEach(it -> store.objects.put(it, new byte[0]));
+    if (isLast) {
+      uploader = newLeader();
+    } else {
+      clock.advance(RETENTION.toMillis() / 8);
+    }
+    write(6);
+    run(6);
+
+    assertThat(uploader.damage()).isEmpty();
+    assertRestoresAll();
+  }
+
   @Test
   void aNewLeaderWhoseStateHasTheBackupsEndBeginsAnew() {
     setBackAndCutWhileTheStoreIsAway();

@@ -10,6 +10,7 @@ import dev.flotilla.backup.archive.SnapshotParts;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.pages.Volumes;
+import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.fleet.Demand;
 import dev.flotilla.sim.fleet.OneShard;
 import dev.flotilla.wire.backup.IndexedPart;
@@ -161,6 +162,20 @@ class DamagedBackupTest {
     loseMembers();
     assertThat(restore(/* acceptOlder= */ false).getMissingList()).isEmpty();
     assertThat(rig.shard.count()).isEqualTo(5);
+  }
+
+  @Test
+  void restoreLeavesTheReserveOfAFullDiskAlone() {
+    start(RETENTION);
+    loseMembers();
+    List<Machine> members = List.of(rig.shard.a, rig.shard.b, rig.shard.c);
+    members.forEach(it -> it.disk().setRoom(5 << 20, 100 << 20));
+
+    assertThatThrownBy(() -> restore(/* acceptOlder= */ false)).hasMessageContaining("has no room");
+
+    members.forEach(it -> it.disk().setRoom(90 << 20, 100 << 20));
+    var _ = restore(/* acceptOlder= */ false);
+    assertThat(rig.shard.count()).isEqualTo(3);
   }
 
   @Test
