@@ -580,6 +580,7 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `BundledLogTest.sectionsCountOnlyThroughPointer` | Reversed, since it had expected the bug. |
 | The export from a lost fleet in `backup.test.ts` | Stricter. It must be refused first, and then passes with `--accept-older`. |
 | `BackupAudit`, and the damaged object in `region-restore.test.ts` | As strict. The first exports from its stopped fleet with `--accept-older`, and the second expects that option in the refusal. |
+| `BackupPromises` | Its checks of expiry, healing and restores leave out a shard that was led for a moment and never placed. They used to wait for its restore, or throw. Every placed shard is still checked. |
 | `SimThreads` | A thread that reads ahead may now pause, which takes no time, as its requests take none. |
 
 ## Several connections to one replica's file

@@ -33,6 +33,7 @@ Nothing can show that the last object of a log is missing, unless a later one na
 | A mark after each segment, and a small bundle of marks after each bundle | Chosen. Both are old kinds of object. |
 
 The first design deleted that small bundle along with its entries' bundle. A segment that was settled at once would then have had no mark until the next round, so the mark is now held by itself.
+The simulator then found, at seeds 44 and 98, that a review could copy an old mark from the bundles and delete a newer one for it. That had been hidden while segments carried the claim.
 A delete's 200 does not wait for a mark, so the loss of its segment within 4 s of the fleet's loss still goes unseen.
 
 ## Damage or outage

@@ -1,5 +1,7 @@
 package dev.flotilla.backup.archive;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.protobuf.ByteString;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -108,6 +111,18 @@ public record Archive(BlobStore store, String root, String title, IntSupplier le
   public boolean isWhole(Point snapshot) {
     SnapshotParts parts = new SnapshotParts(this);
     return parts.areAllThere(parts.indexOf(snapshot));
+  }
+
+  /** What a snapshot and the log after it take in the store, which a disk would hardly undercut. */
+  public long storedBytesFrom(Point snapshot) {
+    Set<String> named =
+        new SnapshotParts(this)
+            .indexOf(snapshot).stream().map(IndexedPart::getName).collect(toSet());
+    return Stream.concat(
+            store.list(root + SnapshotParts.PARTS, "").filter(it -> named.contains(it.name())),
+            store.list(root + LOG, snapshot.name()))
+        .mapToLong(BlobStore.Listed::bytes)
+        .sum();
   }
 
   /** Oldest first. */

@@ -21,7 +21,7 @@ public record Point(Position position, long timeMillis) {
       Comparator.comparingLong(Position::getTerm).thenComparingLong(Position::getIndex);
 
   /** The order of their names. */
-  static final Comparator<Point> BY_NAME =
+  public static final Comparator<Point> BY_NAME =
       Comparator.comparing((Point it) -> it.position, ORDER).thenComparingLong(Point::timeMillis);
 
   /** Before every entry. */

@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 
 /** Reads from the store how far logs are backed up, for when they have no leader that knows. */
@@ -119,7 +120,11 @@ public final class StoredEnds {
             query.getLogsList(),
             log ->
                 CompletableFuture.supplyAsync(
-                        () -> endOf(() -> readWhole(log, query.getAcceptOlder())), wholeReaders)
+                        () ->
+                            endOf(
+                                () -> readWhole(log, query.getAcceptOlder()),
+                                it -> it.archive().storedBytesFrom(it.snapshot())),
+                        wholeReaders)
                     .thenCombine(
                         problemIfAdvancing(log),
                         (end, problem) ->
@@ -175,7 +180,8 @@ public final class StoredEnds {
         log,
         (_, last) ->
             last == null || last.isDone()
-                ? CompletableFuture.runAsync(() -> known.put(log, endOf(() -> list(log))), readers)
+                ? CompletableFuture.runAsync(
+                    () -> known.put(log, endOf(() -> list(log), _ -> 0)), readers)
                 : last);
   }
 
@@ -200,7 +206,7 @@ public final class StoredEnds {
         .chain();
   }
 
-  private LogEnd endOf(Supplier<Chain> reading) {
+  private LogEnd endOf(Supplier<Chain> reading, ToLongFunction<Chain> size) {
     try {
       Chain chain = reading.get();
       if (!backup.catalog().forks().isEmpty()
@@ -210,6 +216,7 @@ public final class StoredEnds {
       return LogEnd.newBuilder()
           .setCompleteMillis(chain.completeMillis())
           .setEra(chain.end().era())
+          .setStoredBytes(size.applyAsLong(chain))
           .build();
     } catch (Failure failure) {
       return LogEnd.newBuilder().setProblem(failure.getMessage()).build();

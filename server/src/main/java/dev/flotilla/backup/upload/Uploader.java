@@ -337,7 +337,10 @@ final class Uploader {
     checkIsOwn(new ArchiveEnd(listing));
     if (bundled != null) {
       Point leader = new Point(calls.get(source::last), source.nowMillis());
-      bundled.adopt(listing.bundled(), leader).ifPresent(this::replaceMark);
+      bundled
+          .adopt(listing.bundled(), leader)
+          .filter(this::isLatestMark)
+          .ifPresent(this::replaceMark);
     }
     Position last = calls.get(source::last);
     Base whole = chain == null ? null : baseAt(chain.snapshot());
@@ -626,6 +629,11 @@ final class Uploader {
     checkLastObject();
     claim(idle);
     replaceMark(idle);
+  }
+
+  /** Bundles may still have a mark from before this uploader's last, which a claim rests on. */
+  private boolean isLatestMark(Point settled) {
+    return mark == null || Point.BY_NAME.compare(settled, mark) > 0;
   }
 
   private void replaceMark(Point idle) {

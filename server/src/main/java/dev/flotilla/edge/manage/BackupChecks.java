@@ -15,12 +15,15 @@ import dev.flotilla.raft.log.Positions;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
+import dev.flotilla.storage.DiskUse;
+import dev.flotilla.storage.Store;
 import dev.flotilla.wire.backup.EndsQuery;
 import dev.flotilla.wire.backup.LogEnd;
 import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.raft.Copy;
 import dev.flotilla.wire.raft.CopyQuery;
 import dev.flotilla.wire.raft.Stamp;
+import dev.flotilla.wire.status.NodeStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -62,11 +65,35 @@ final class BackupChecks {
         .thenCompose(reader ->
             Futures.unavailableIfLost(
                 context.network().call(reader, BackupCalls.ENDS, query, STORE_TIMEOUT)))
-        .thenAccept(ends -> {
+        .thenCompose(ends -> {
           if (ends.getReading()) {
             throw Code.UNAVAILABLE.because(RegionRestores.STILL_READING);
           }
           shards.forEach(it -> checkEnd(it, ends.getLogsOrThrow(it.getShard()), acceptOlder));
+          return checkRoom(
+              hosts, ends.getLogsMap().values().stream().mapToLong(LogEnd::getStoredBytes).sum());
+        });
+  }
+
+  /** A host that gives no figures now may still take its share, so then nothing can be said. */
+  private CompletableFuture<Void> checkRoom(List<String> hosts, long storedBytes) {
+    return nodePoll
+        .ask(hosts, NodeCalls.STATUS, Empty.getDefaultInstance(), TIMEOUT)
+        .thenAccept(answers -> {
+          long needed = Shards.MEMBERS * storedBytes;
+          long spare =
+              answers.values().stream()
+                  .map(NodeStatus::getLoad)
+                  .map(it -> new Store.Room(it.getDiskFreeBytes(), it.getDiskBytes()))
+                  .mapToLong(it -> Math.max(0, it.spareBytes(DiskUse.ORDINARY)))
+                  .sum();
+          long measured =
+              answers.values().stream().filter(it -> it.getLoad().getDiskBytes() > 0).count();
+          if (measured == hosts.size() && needed > spare) {
+            throw Code.CONFLICT.because(
+                "the shards' replicas need at least %s MiB, and the new region's hosts have room for %s; add disks or hosts there"
+                    .formatted(needed >> 20, spare >> 20));
+          }
         });
   }
 

@@ -95,7 +95,7 @@ public final class Fleet implements AutoCloseable {
   }
 
   /** Adds to each process, once its roles have started. */
-  void onStart(BiConsumer<NodeContext, Roles> more) {
+  public void onStart(BiConsumer<NodeContext, Roles> more) {
     onStart = more;
   }
 

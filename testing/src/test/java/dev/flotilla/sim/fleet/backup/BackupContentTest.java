@@ -9,6 +9,7 @@ import dev.flotilla.edge.Edge;
 import dev.flotilla.edge.manage.Deadline;
 import dev.flotilla.edge.manage.NewDatabases;
 import dev.flotilla.fleet.Limits;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.sim.Machine;
 import dev.flotilla.sim.World;
 import dev.flotilla.sim.fleet.Demand;
@@ -102,6 +103,20 @@ class BackupContentTest {
         .containsExactly("in-snapshot", "in-log");
     assertThat(List.of(rowsAt("in-snapshot"), rowsAt("in-log"), shard.count()))
         .containsExactly(2L, 5L, 6L);
+  }
+
+  @Test
+  @ExpectedToFail("a delete that the backup lacks")
+  void aCheckpointsDeleteIsConfirmedOnlyOnceTheBackupHasIt() {
+    shard.write(1);
+    checkpoint("app", "doomed");
+    shard.runSeconds(10);
+    backup.main.setFailureRate(1);
+
+    var delete = edge().management().checkpoints().delete(shard.account, "app", "doomed", now());
+    world.runUntil(delete::isDone);
+
+    assertThat(delete).as("a delete that the backup lacks").isCompletedExceptionally();
   }
 
   private long rowsAt(String checkpoint) {

@@ -12,6 +12,7 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.Point;
@@ -117,7 +118,7 @@ public final class BackupPromises {
     long now = World.wallTime(world.nanos()).toEpochMilli();
     // Requests that failed may still land, and a short retention is no longer than a review.
     world.runFor(backup.retention().multipliedBy(5).dividedBy(4).plusSeconds(20));
-    for (int shard : claims.keySet()) {
+    for (int shard : placedShards()) {
       Archive archive = backup.shard(shard);
       await(
           BACKUP_EXPIRES,
@@ -134,7 +135,7 @@ public final class BackupPromises {
    * older snapshot which cannot be mended is gone after as long again.
    */
   public void requireHealing() {
-    List<Integer> shards = List.copyOf(claims.keySet());
+    List<Integer> shards = placedShards();
     Archive archive = backup.shard(shards.get(world.random().nextInt(shards.size())));
     List<IndexedPart> index = new SnapshotParts(archive).indexOf(archive.snapshots().getLast());
     String name = index.get(world.random().nextInt(index.size())).getName();
@@ -146,6 +147,12 @@ public final class BackupPromises {
       BACKUP_HEALS.require(world.nanos() < deadline, "%s", Verifier.verify(backup));
       world.runFor(Duration.ofSeconds(5));
     }
+  }
+
+  /** A shard may have had a leader for a moment, and then be dropped since it was never placed. */
+  private List<Integer> placedShards() {
+    List<Integer> placed = new CatalogHistory(backup.catalog()).shards();
+    return claims.keySet().stream().filter(placed::contains).toList();
   }
 
   private static boolean isSound(Archive archive) {
@@ -182,7 +189,7 @@ public final class BackupPromises {
   public void loseHostsAndRestore() {
     awaitCatchUp();
     fleet.expectTrouble();
-    List<Integer> shards = List.copyOf(claims.keySet());
+    List<Integer> shards = placedShards();
     for (Machine machine : world.machines()) {
       if (machine.node().has(Role.HOST)) {
         machine.crash();
