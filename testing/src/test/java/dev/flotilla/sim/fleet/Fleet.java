@@ -96,7 +96,7 @@ public final class Fleet implements AutoCloseable {
 
   /** Adds to each process, once its roles have started. */
   public void onStart(BiConsumer<NodeContext, Roles> more) {
-    onStart = more;
+    onStart = onStart.andThen(more);
   }
 
   void boot() {
