@@ -3,7 +3,7 @@
 - **Promise:** A node notices an old copy of its data, after a reboot too, and a shard with two such members loses nothing
 - **State:** fixed
 - **Test:** `MarksLifeTest`, `OldDiskTest.soIsACopyOfAMachineThatWasOffThoughItsMarksWereLostOnce`, `RecoveryTest.soIsTheCopyFromWhichTheNodeFirstStartedOnThisMachine`
-- **Cost:** One flush of the tables at each start after a reboot. A disk that was founded on another machine counts as old on a machine that still has the node's earlier marks.
+- **Cost:** One flush of the tables at each start after a reboot. A disk that was founded on another machine counts as old on a machine that still has the node's earlier marks. So does one that left a machine under 0.6.0, and returns to it.
 
 The outside test of the operator's tools found it. Two hosts moved to new machines, and later booted on the folders that they had started from. A read showed 0 of 20 confirmed rows. Copies that were taken during the upgrade from 0.5.0 did the same.
 
@@ -22,3 +22,7 @@ The simulator now runs the real `SecondMark`. `MarksLifeTest` takes a node throu
 
 **The same mistake elsewhere.** A routing replica's catalog was never among the things that go on from a disk. So copies that were made while their machines were off let a rotated group token in again, though the marks were whole.
 The catalog is now outdated as a shard is (`StaleRoutingTest.norDoThoseOnCopiesThatWereMadeWhileTheirMachinesWereOff`). The price is that a routing replica on which an old copy was tried takes its right disk for old, until it has caught up.
+
+**A cost that a tester of the fix found.** Three hosts' disks were moved to other machines under 0.6.0, and moved back after the upgrade. All were called old, and no shard had a leader.
+Such a disk has no lineage from before the upgrade, so the marks do not know it. That is just how the old copy of the first report looks, and only clocks could tell the two apart.
+Trusting marks that 0.6.0 wrote last would bring the loss back for each node's first start after the upgrade. So the refusal stays, and the changelog has the step that avoids it.
