@@ -2,7 +2,7 @@
 
 - **Promise:** D6
 - **State:** fixed from level 7 on, but for a limit
-- **Test:** `EarlierTriesTest`, and `e2e/src/paused-edge.test.ts`
+- **Test:** `EarlierTriesTest`, `e2e/src/paused-edge.test.ts`, and "a held-up first try" in `e2e/src/end-users/calls.ts`
 - **Cost:** a keyed request that could commit, but writes nothing, takes a round of the log and about 200 bytes for a day. The next try under that key takes a round trip to its edge. Each keyed request takes one more system call at its edge.
 
 **Found by** an independent tester of stored operations. An edge was cut off for half a second with a payment. The client repeated that at another edge, and was told "not enough money". Money came in, the link healed, and the first try paid.
@@ -23,7 +23,8 @@ A request can lie unread at a paused edge, so its arrival is dated by the kernel
 
 **A try that failed.** At first only the new try's edge was asked, and after a move it had to be newer than the move. We took that for rare. A tester saw 18 of 1,152 sound retries get 503 in 46 moves, since each had waited at the move's gate.
 The same tester hid a `COMMIT` behind a semicolon, so a request is now spared its entry only if every statement is of a kind that cannot commit.
+Refusals for `block_reads` and for a missing operation logged nothing either, and now do.
 
 **What is left.** A try that is held up before any edge, by a client that keeps its connection open, cannot be told from a new repeat: both are the same bytes, and come after the answer.
-A refusal that comes before the SQL is not logged, as for a token, `block_reads` or a missing operation. Otherwise a dead token or a public app key could fill a database's room for keys. A tester has shown the first try pay after the last two.
+A refusal of a token or of a suspended organization is not logged, nor is the edge's refusal of an app key's call. Otherwise a dead token or a public key could fill a database's room for keys.
 Nor is anything logged while the disk is in its reserve.

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { Database, type Created } from "../support/account.js";
 import { run } from "../support/command.js";
 import { Listener } from "../support/events.js";
@@ -201,6 +202,27 @@ describe("a stored operation", () => {
     await owner.column("DELETE FROM libsql_operations");
     assertError(await invoke(ann, "log", { x: 3 }, once), 404);
     assert.deepEqual(await rows(ann, "log", { x: 1 }, once), [[1]]);
+  });
+
+  it("is not applied by a held-up first try, once its repeat has got 404", async () => {
+    const { owner, ann } = await todos();
+    const edge = cluster.edgeAt(await cluster.leaderOf(owner));
+    const far = cluster.withRole("edge").find((node) => cluster.edgeAt(node) !== edge);
+    assert.ok(far);
+
+    far.pause();
+    const first = invoke(ann, "late", {}, { key: "k", edge: cluster.edgeAt(far) });
+    try {
+      await sleep(300);
+      assertError(await invoke(ann, "late", {}, { key: "k", edge }), 404);
+      await owner.column(stored("late", "user", "INSERT INTO log VALUES ($uid)"), edge);
+    } finally {
+      far.resume();
+    }
+
+    assertError(await first, 503);
+    assert.deepEqual(await owner.column("SELECT count(*) FROM log"), [0]);
+    await cluster.settled();
   });
 
   it("never runs an old definition on a new schema", async () => {

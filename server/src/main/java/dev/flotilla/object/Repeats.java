@@ -96,6 +96,11 @@ public final class Repeats {
     return streams.batonForRepeat(repeat, first, left);
   }
 
+  /** For a call that is refused before it reaches this object. */
+  public CompletableFuture<Void> logUnusedKey(QueryCall call) {
+    return replies.logUnusedKey(call);
+  }
+
   public boolean isInUse(String baton) {
     return requests.anyMatch(it -> it.call.baton.equals(baton));
   }

@@ -56,7 +56,7 @@ final class Replies {
         && (request.hasWritten() || request.call.ifUnused == null || !isFinal(dropped))) {
       failOrDoubt(request, dropped);
     } else if (dropped != null) {
-      after(logUnusedKey(request), request, () -> fail(request, dropped));
+      after(logUnusedKey(request.call), request, () -> fail(request, dropped));
     } else if (ReceiptWriter.lacksAnswer(request)) {
       after(
           database.shard.replicate(ReceiptWriter.lateAnswer(request, database.record)),
@@ -91,13 +91,14 @@ final class Replies {
       confirm(request);
     } else {
       // The log's round also shows that this node still leads.
-      after(logUnusedKey(request), request, () -> answer(request));
+      after(logUnusedKey(request.call), request, () -> answer(request));
     }
   }
 
-  /** The request stays under way meanwhile, so another try under its key waits for it. */
-  private CompletableFuture<Void> logUnusedKey(Request request) {
-    QueryCall call = request.call;
+  /**
+   * A request of this object stays under way meanwhile, so another try under its key waits for it.
+   */
+  CompletableFuture<Void> logUnusedKey(QueryCall call) {
     return database.shard.replicate(
         ReceiptWriter.unusedKey(
             call.idempotencyKey, requireNonNull(call.ifUnused), database.record));

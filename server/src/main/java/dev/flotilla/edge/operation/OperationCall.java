@@ -22,6 +22,8 @@ import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.WireWriter;
 import dev.flotilla.sql.sandbox.StoredOperations;
 import dev.flotilla.storage.Records;
+import dev.flotilla.wire.hrana.Condition;
+import dev.flotilla.wire.hrana.Conditions;
 import dev.flotilla.wire.hrana.DescribeResult;
 import dev.flotilla.wire.hrana.Execute;
 import dev.flotilla.wire.hrana.PipelineRequest;
@@ -29,6 +31,7 @@ import dev.flotilla.wire.hrana.Row;
 import dev.flotilla.wire.hrana.RunBatch;
 import dev.flotilla.wire.hrana.SqlError;
 import dev.flotilla.wire.hrana.SqlText;
+import dev.flotilla.wire.hrana.Step;
 import dev.flotilla.wire.hrana.StepList;
 import dev.flotilla.wire.hrana.Stmt;
 import dev.flotilla.wire.hrana.StreamRequest;
@@ -60,6 +63,19 @@ public final class OperationCall {
   private static final int FRAME_BYTES = 32;
 
   private static final ByteString CLOSE = Queries.closeRequest().toByteString();
+
+  /**
+   * A batch that runs nothing, but that its host takes for one which could have written, and so
+   * keeps the call's earlier tries from writing. An app key is public, so its refused calls may not
+   * take up the database's room for keys in that way.
+   */
+  private static final StepList SKIPPED_WRITE =
+      StepList.newBuilder()
+          .addSteps(
+              Step.newBuilder()
+                  .setCondition(Condition.newBuilder().setOr(Conditions.getDefaultInstance()))
+                  .setStmt(Stmt.newBuilder().setSql("DELETE")))
+          .build();
 
   /** The answer to a batch that has been committed, and the step whose rows the caller gets. */
   public record Done(Queries.Result result, int step) {}
@@ -271,7 +287,8 @@ public final class OperationCall {
     if (caller.idempotencyKey().isEmpty()) {
       return failedFuture(refusal);
     }
-    return send(caller, encode(List.of(request(StepList.getDefaultInstance()))))
+    StepList nothing = user == null ? StepList.getDefaultInstance() : SKIPPED_WRITE;
+    return send(caller, encode(List.of(request(nothing))))
         .thenCompose(result -> {
           Outcome first = OperationJson.outcomeOf(result.answer());
           return first.succeeded() > 0 && first.error().isEmpty()

@@ -15,6 +15,7 @@ import dev.flotilla.object.port.RequestShares;
 import dev.flotilla.protocol.QueryCall;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
+import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.runtime.Loop;
 import dev.flotilla.storage.Space;
@@ -105,8 +106,8 @@ public final class QueryGates implements QueryCall.Handler {
     DatabaseObject object;
     try {
       object = leadership.leader.objects().at(call.route);
-      checkAccess(call.grant, object.database());
-      if (isTakenAsRepeat(call, leadership, object, order)) {
+      if (!passesAccess(call, leadership, object, order)
+          || isTakenAsRepeat(call, leadership, object, order)) {
         return;
       }
       if (!(call.triedOn instanceof ReadSource)) {
@@ -177,6 +178,46 @@ public final class QueryGates implements QueryCall.Handler {
     }
     deduplicator.checkBatonUnspent(call, object);
     deduplicator.checkRoomForKey(call, object.database().getAccount());
+    return waitsForOrder(call, leadership, object, receipt, order);
+  }
+
+  /** Throws its refusal, or gives false if that must first keep the earlier tries from writing. */
+  private boolean passesAccess(
+      QueryCall call, Leadership leadership, DatabaseObject object, @Nullable Order order) {
+    try {
+      checkAccess(call.grant, object.database());
+      return true;
+    } catch (Failure refusal) {
+      if (refusal.code() != Code.BLOCKED || call.idempotencyKey.isEmpty()) {
+        throw refusal;
+      }
+      Receipt receipt = leadership.deduplicator.receiptOf(call);
+      if (receipt != null && !receipt.hasUnused()) {
+        throw refusal;
+      }
+      leadership.deduplicator.checkRoomForKey(call, object.database().getAccount());
+      if (waitsForOrder(call, leadership, object, receipt, order)) {
+        return false;
+      }
+      if (call.ifUnused == null) {
+        throw refusal;
+      }
+      Futures.on(
+          loop,
+          requests.during(call, () -> object.repeats().logUnusedKey(call)),
+          _ -> call.fail(refusal),
+          call::fail);
+      return false;
+    }
+  }
+
+  /** Tells the call how it stands to the earlier tries under its key, unless that takes a wait. */
+  private boolean waitsForOrder(
+      QueryCall call,
+      Leadership leadership,
+      DatabaseObject object,
+      @Nullable Receipt receipt,
+      @Nullable Order order) {
     call.isOvertaken = false;
     if (receipt != null
         && receipt.hasUnused()

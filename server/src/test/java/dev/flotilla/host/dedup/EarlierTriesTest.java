@@ -6,6 +6,8 @@ import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
 import dev.flotilla.host.OneDatabase;
 import dev.flotilla.runtime.Failure.Code;
+import dev.flotilla.wire.catalog.Database;
+import dev.flotilla.wire.catalog.Entry;
 import dev.flotilla.wire.shard.Answer;
 import dev.flotilla.wire.shard.Query;
 import java.time.Duration;
@@ -121,6 +123,21 @@ class EarlierTriesTest extends OneDatabase {
     assertThat(paid(world.await(repeat))).isZero();
     world.await(deposit);
     assertThat(world.awaitFailure(late).code()).isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
+  void aRefusalForBlockReadsFencesToo() {
+    rig.run(database, INSERT);
+    long first = arrive();
+    Database.Builder blocked = database.toBuilder();
+    blocked.getConfigurationBuilder().setBlockReads(true);
+    rig.feed(HostRig.SHARD, Entry.newBuilder().setDatabaseChanged(blocked));
+    assertThat(world.awaitFailure(rig.send(pay(EDGE, arrive()))).code()).isEqualTo(Code.BLOCKED);
+    rig.feed(HostRig.SHARD, Entry.newBuilder().setDatabaseChanged(database));
+
+    assertThat(world.awaitFailure(rig.send(pay(OTHER_EDGE, first))).code())
+        .isEqualTo(Code.UNAVAILABLE);
+    assertThat(paid(rig.run(pay(OTHER_EDGE, arrive())))).isOne();
   }
 
   @Test
