@@ -27,6 +27,7 @@ Tabs are posted in steps of 32 KiB, each with an offset of its own, so most quer
 | Let a barred turn drop its commits, and leave its connection to the loop | SQLite's memory rose from 273 to 353 MiB in 0.3 s, under a quarter of the budget. | The worker gives the connection back. |
 | Call the cause unknown whenever the blamed were barred already | A tester held SQLite's memory in requests that could not be shed, and a neighbour with tiny calls was barred for its share of the *heap's* allocation. | A cause is known while the blamed hold most of the area. Only tabs count for SQLite. |
 | Count only what a connection's own loop allocates | A tester's slow pulls kept plans that had come from another node, and the edge died with nobody to blame. | A streamed answer says what it keeps, and peers' answers count as work. At the last, the largest tabs are blamed, however small. |
+| Add Netty's count of direct memory to the JDK's | Both counted the same buffers. A tester's honest pulls were barred at 35% of the limit, and stayed so, since Netty keeps free buffers. | Only the JDK's count is read, and it renews no bar. |
 
 Each thread adds its part of SQLite's total in steps. We first forgot that threads end, which would have let the total drift.
 
@@ -43,6 +44,22 @@ No neighbour's call failed in these. The seconds are its slowest read.
 | Long names in awake databases | Held, and no write was refused; 0.1 s |
 
 So a forced collection misses the goal of 1 s. It is the pools that keep floods from coming so far.
+
+## Honest loads
+
+Three hosts had a core and 4 GiB each, beside the mended pools. Each load ended far past its peak. Nobody was barred in any.
+
+| `bin/load` | Most in the old generation, of 1,536 MiB | Alarms | Most resident, in MiB |
+|---|---|---|---|
+| `wide`, up to 12,000 a second | 1,059 | 0 | 3,389 |
+| `wide` at 25,000, with one host left a third of its core for 30 s | 1,092 | 0 | 3,449 |
+| `sized` with 350 databases, twice | 1,180 and 1,111 | One on each of two hosts; then none | 2,553 |
+| `full` with 200 databases | 1,101 | 0 | 2,679 |
+| `region` on one core a host | 498 | 0 | 2,221 |
+
+Those two alarms found only garbage, and each cost a full collection. So a heap that no tab explains, and that grows slowly, is now left alone up to 85%, and not 78%. The loads were not run again.
+
+The second row is also our check of a [starved host's memory](busiest-region.md), which had doubled within a budget of 18 GiB. Here overload and starvation added about 450 MiB to what a host held at 5,000 a second, and stayed within the budget. A heap never shrinks, so that doubling was probably a heap that grew to its share.
 
 ## Cost
 

@@ -41,8 +41,13 @@ public final class MemoryWatch {
   /** Tabs explain a shortage if they come to this part of the area's ceiling. */
   private static final int EXPLAINED_DIVISOR = 8;
 
-  /** With nobody to blame, a full heap is probably garbage, and is left to G1 for longer. */
-  private static final int UNEXPLAINED_HEAP_PERCENT = 78;
+  /**
+   * With nobody to blame, a full heap is probably garbage, and is left to G1 for longer. A bulk
+   * load on one core has left 77% before G1 caught up.
+   */
+  private static final int UNEXPLAINED_HEAP_PERCENT = 85;
+
+  private static final int SUDDEN_HEAP_PERCENT = 78;
 
   /**
    * At a second alarm the heap is short from here. A hoard just below the usual mark would
@@ -116,7 +121,8 @@ public final class MemoryWatch {
   private void onAlarm(AreaAlarm alarm) {
     boolean isHeap = alarm.area == MemoryArea.HEAP;
     boolean isExplained = explains(guard.tabs.openBytes(alarm.area), alarm);
-    if (isHeap && !isExplained && !alarm.isOver(UNEXPLAINED_HEAP_PERCENT)) {
+    int patientPercent = alarm.hasGrownSuddenly() ? SUDDEN_HEAP_PERCENT : UNEXPLAINED_HEAP_PERCENT;
+    if (isHeap && !isExplained && !alarm.isOver(patientPercent)) {
       return;
     }
     count("alarms", alarm.area, 1);
@@ -197,11 +203,12 @@ public final class MemoryWatch {
     guard.noteRunningWork();
     Map<Tenant, Long> work = guard.tabs.recentWork();
     boolean isLikely =
-        isUrgent
-            && guard.barred.isNobody()
+        guard.barred.isNobody()
             && alarm.isOver(alarm.area.alarmPercent)
             && explains(Blame.sum(work), alarm);
-    return isLikely || alarm.isOver(alarm.area.criticalPercent) ? blame(work) : Blame.NOBODY;
+    return isUrgent && (isLikely || alarm.isOver(alarm.area.criticalPercent))
+        ? blame(work)
+        : Blame.NOBODY;
   }
 
   private Blame blame(Map<Tenant, Long> weights) {

@@ -157,6 +157,16 @@ class MemoryWatchTest {
   }
 
   @Test
+  void theGarbageOfABulkLoadIsLeftToTheCollector() {
+    for (int i = 0; i < 17; i++) {
+      memory.allocate(50 * MIB);
+      memory.release(50 * MIB);
+      pass(Duration.ofSeconds(1));
+    }
+    assertThat(memory.collections()).isZero();
+  }
+
+  @Test
   void aHoardJustBelowTheMarkIsBarredAtTheSecondAlarm() {
     keep(HEAVY, 520 * MIB);
     for (boolean isBarred : List.of(false, true)) {
