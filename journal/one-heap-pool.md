@@ -37,6 +37,11 @@ Each ran once, with the default budget, on four cores of a busy machine, and wit
 | Cursors that each have a token | 243 of 250 sockets were closed. | 0.2 s |
 | Long table names in 1,200 branches | All were written. | 0.1 s |
 
+A second run, after the remaining holders were counted and with the defence only watching, held too. It wrote 1,439 of the 2,000 rows, and the neighbour's slowest read in any load took 0.8 s.
+Most writes that ran out of time got `SQLITE_BUSY`, whose message blames another stream. Only those that are still without room at their last moment get the 429 that names the cause.
+
+With the defence only watching, 1,500 slow pulls were all let in, and the node held 2,236 MiB. Before pieces had an owner, 700 to 850 had ended it.
+
 ## What is still not counted
 
 The last defence stands behind these.
