@@ -5,8 +5,11 @@ import knex from "knex";
 import Libsql from "libsql";
 import assert from "node:assert/strict";
 import { describe, it } from "node:test";
+import type { Database } from "../support/account.js";
+import { ok } from "../support/http.js";
 import { configure } from "../support/reshape.js";
 import { newReplicaPath } from "../support/turso-replica.js";
+import { eventually } from "../support/wait.js";
 import { cluster } from "./cluster.js";
 
 const TABLES = `CREATE TABLE parent (id INTEGER PRIMARY KEY);
@@ -118,4 +121,37 @@ describe("a COMMIT that its host fails", () => {
     await client.exec("INSERT INTO parent VALUES (1); COMMIT");
     assert.deepEqual(await database.column("SELECT parent FROM child"), [1]);
   });
+});
+
+describe("libsql's COMMIT and ROLLBACK that are refused before they run", () => {
+  const obstacles: Record<string, (database: Database, isOn: boolean) => Promise<void>> = {
+    block_reads: (database, isOn) => configure(database, { block_reads: isOn }),
+    "a suspension": async (database, isOn) => {
+      const path = `/organizations/${database.account.slug}`;
+      ok(await cluster.admin(path, { method: "PATCH", body: { suspended: isOn } }));
+      await eventually(async () => {
+        assert.equal((await database.probe()).status, isOn ? 403 : 200);
+      });
+    },
+  };
+
+  for (const [name, set] of Object.entries(obstacles)) {
+    for (const way of ["exec", "prepare", "a query's BEGIN"]) {
+      it(`leave no transaction for later writes to join, under ${name}, by ${way}`, async () => {
+        const database = await cluster.newDatabase(TABLES);
+        const db = new Libsql(database.url(), { authToken: database.token } as Libsql.Options);
+        const run = (sql: string) => (way === "prepare" ? db.prepare(sql).run() : db.exec(sql));
+        if (way === "a query's BEGIN") db.prepare("BEGIN").all();
+        else run("BEGIN");
+        run("SELECT 1"); // A write would keep the lock until the idle limit.
+        await set(database, true);
+        assert.throws(() => run("COMMIT"));
+        run("ROLLBACK");
+        await set(database, false);
+
+        run("INSERT INTO parent VALUES (2)");
+        assert.deepEqual(await database.column("SELECT id FROM parent"), [2]);
+      });
+    }
+  }
 });

@@ -25,6 +25,7 @@ import dev.flotilla.hrana.VersionOne;
 import dev.flotilla.runtime.Buffer;
 import dev.flotilla.runtime.Failure;
 import dev.flotilla.runtime.Release;
+import dev.flotilla.wire.shard.Grant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -117,9 +118,12 @@ public final class HranaEndpoints {
     try {
       BodyFormat format =
           targetOf(request).map(Target::format).filter(QueryShortcut::takes).orElse(null);
-      return format == null
-          ? null
-          : (start, failure) -> QueryBodies.refusal(format, start, failure);
+      if (format == null) {
+        return null;
+      }
+      LibsqlClient libsql =
+          LibsqlClient.of(request, Grant.getDefaultInstance(), urls, clientLoop.context());
+      return (start, failure) -> QueryBodies.refusal(format, libsql, start, failure);
     } catch (Failure malformedUrl) {
       return null;
     }

@@ -95,12 +95,16 @@ public final class QueryBodies {
         .thenCompose(result ->
             libsql == null
                 ? endFailedCommit(endpoint, requests, result)
-                : completedFuture(takesUrl(endpoint) ? finish(endpoint, libsql, result) : result))
+                : completedFuture(
+                    takesUrl(endpoint.format()) ? finish(endpoint, libsql, result) : result))
         .thenCompose(result -> respond(endpoint, requests, result))
         .exceptionallyCompose(thrown -> {
           Failure failure = Failure.of(thrown);
           if (libsql != null && !baton.isEmpty() && failure.code() == Code.STREAM_EXPIRED) {
             return leaveExpired(endpoint, caller, libsql, own, requests, failure);
+          }
+          if (libsql != null && TrackedTransactions.endsForLibsql(baton, failure)) {
+            return refuse(endpoint, libsql, BatonFlags.lost(baton), requests, failure);
           }
           return TrackedTransactions.covers(baton, requests, failure)
               ? refuse(
@@ -154,14 +158,14 @@ public final class QueryBodies {
       return run(endpoint, caller, libsql, "", requests);
     }
     Buffer refusal = TrackedTransactions.refuse("", requests, expired);
-    Buffer answer = takesUrl(endpoint) ? libsql.redirect(refusal, baton) : refusal;
+    Buffer answer = takesUrl(endpoint.format()) ? libsql.redirect(refusal, baton) : refusal;
     return budget.encode(
         endpoint.tenant(), answer.size(), () -> encode(endpoint, requests, answer));
   }
 
   /** If a cursor gives it a URL, libSQL puts the path after the query. */
-  private static boolean takesUrl(QueryEndpoint endpoint) {
-    return endpoint.format() instanceof BodyFormat.Pipeline;
+  private static boolean takesUrl(BodyFormat format) {
+    return format instanceof BodyFormat.Pipeline;
   }
 
   private CompletableFuture<Response> refuse(
@@ -174,7 +178,7 @@ public final class QueryBodies {
     if (BatonFlags.in(baton).isLost() ? BatonFlags.awaitsEnd(baton) : !baton.isEmpty()) {
       closeIfLeft(endpoint, baton, EncodedResult.batonIn(answer));
     }
-    if (libsql != null && takesUrl(endpoint)) {
+    if (libsql != null && takesUrl(endpoint.format())) {
       var _ = libsql.redirect(answer, "");
     }
     return budget.encode(
@@ -189,12 +193,17 @@ public final class QueryBodies {
   }
 
   /** See {@link dev.flotilla.edge.http.Service.Refuser}. */
-  static Response refusal(BodyFormat format, ByteString start, Failure failure) {
-    return TrackedTransactions.refuse(format, start, failure)
-        .map(refusal ->
-            encodeSmall(
-                format.contentType(),
-                out -> format.write(refusal.requests(), refusal.answer(), out)))
+  static Response refusal(
+      BodyFormat format, @Nullable LibsqlClient libsql, ByteString start, Failure failure) {
+    return TrackedTransactions.refuse(format, libsql, start, failure)
+        .map(refusal -> {
+          Buffer answer =
+              libsql != null && takesUrl(format)
+                  ? libsql.redirect(refusal.answer(), "")
+                  : refusal.answer();
+          return encodeSmall(
+              format.contentType(), out -> format.write(refusal.requests(), answer, out));
+        })
         .orElseGet(() -> Response.of(failure));
   }
 

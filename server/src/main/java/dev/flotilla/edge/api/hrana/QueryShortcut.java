@@ -66,7 +66,7 @@ final class QueryShortcut implements Shortcut {
               whole,
               () -> {})
           .exceptionally(
-              thrown -> QueryBodies.refusal(endpoint.format(), whole, Failure.of(thrown)))
+              thrown -> QueryBodies.refusal(endpoint.format(), null, whole, Failure.of(thrown)))
           .thenAccept(responder::send);
       return;
     }

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Refuses within a 200 the clients that leave it to the server to know if a transaction is open.
@@ -129,21 +130,26 @@ final class TrackedTransactions {
   }
 
   /** For a request that was refused before it was read. Empty if that is to be an HTTP error. */
-  static Optional<Refusal> refuse(BodyFormat format, ByteString start, Failure failure) {
+  static Optional<Refusal> refuse(
+      BodyFormat format, @Nullable LibsqlClient libsql, ByteString start, Failure failure) {
     Buffer body = Buffer.wrap(start.toByteArray());
-    Matcher baton =
+    Matcher opening =
         BATON.matcher(
             new String(body.array(), 0, Math.min(body.size(), MAX_START_BYTES), US_ASCII));
-    if (!isContinuedBy(body)
-        || !baton.lookingAt()
+    String sent = opening.lookingAt() ? opening.group(1) : "";
+    String baton = libsql == null ? sent : libsql.batonBeside(sent);
+    if (libsql != null && endsForLibsql(baton, failure)) {
+      baton = BatonFlags.lost(baton);
+    }
+    if (!baton.startsWith(BatonFlags.TRACKED_START)
         || !mayPass(failure)
-        || isTooMinor(baton.group(1), failure)) {
+        || isTooMinor(baton, failure)) {
       return Optional.empty();
     }
     Buffer requests = new Buffer();
     try {
       format.read(body, requests);
-      if (!BatonFlags.in(baton.group(1)).isLost() && !covers(baton.group(1), requests, failure)) {
+      if (!BatonFlags.in(baton).isLost() && !covers(baton, requests, failure)) {
         return Optional.empty();
       }
     } catch (Failure malformedOrPartial) {
@@ -151,7 +157,17 @@ final class TrackedTransactions {
           Buffer.of(
               PipelineRequest.newBuilder().addRequests(StreamRequest.getDefaultInstance()).build());
     }
-    return Optional.of(new Refusal(requests, refuse(baton.group(1), requests, failure)));
+    return Optional.of(new Refusal(requests, refuse(baton, requests, failure)));
+  }
+
+  /**
+   * libSQL keeps its baton after an HTTP error, and does not end every request by asking. If its
+   * COMMIT and its ROLLBACK were refused so, its later writes would join that transaction.
+   */
+  static boolean endsForLibsql(String baton, Failure failure) {
+    return LibsqlClient.isInTransaction(baton)
+        && !BatonFlags.in(baton).isLost()
+        && mayPass(failure);
   }
 
   static Failure lost() {
