@@ -159,7 +159,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.5.4</version>
         <configuration>
-          <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -Dflotilla.checkOwners=true ${test.options}</argLine>
+          <!-- Tests weigh what a collection leaves, so it must leave no garbage. -->
+          <argLine>-Xmx2g -XX:MarkSweepDeadRatio=0 --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading -Dflotilla.checkOwners=true ${test.options}</argLine>
           <workingDirectory>${root}</workingDirectory>
           <!-- What -Dtest names is in one module, and not in the others. -->
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>

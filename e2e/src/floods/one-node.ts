@@ -65,6 +65,8 @@ export async function floodOneNode(guard: Guard): Promise<void> {
     setBudget(node, budgetMib);
     await node.start();
     await cluster.settled();
+    // The sequencer hears of the new leaders a little later than the status does.
+    await eventually(() => cluster.newDatabase(TABLE));
   }
 
   afterEach(() => {

@@ -1,7 +1,7 @@
 package dev.flotilla.runtime;
 
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryMXBean;
+import java.lang.management.MemoryType;
 
 /** Measures what is really kept, which no pool can show. */
 public final class Heap {
@@ -14,9 +14,12 @@ public final class Heap {
     return (liveBytes() - before) >> 20;
   }
 
+  /** It is read as of the collection, since a thread's next allocation can reserve megabytes. */
   public static long liveBytes() {
-    MemoryMXBean memory = ManagementFactory.getMemoryMXBean();
-    memory.gc();
-    return memory.getHeapMemoryUsage().getUsed();
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getType() == MemoryType.HEAP)
+        .mapToLong(pool -> pool.getCollectionUsage().getUsed())
+        .sum();
   }
 }
