@@ -14,7 +14,7 @@ Some of the files share a cause.
 |---|---|---|---|---|
 | [The last defence counted network buffers twice, and never ended its bar](buffers-counted-twice.md) | whoever was barred is soon served again | fixed | `ProcessMemoryTest`, `MemoryWatchTest.networkBuffersThatStayAllocatedKeepNobodyBarred` | none |
 | [libSQL's refused COMMIT and ROLLBACK left its transaction open, and later writes were lost](libsql-refused-end-stays-open.md) | Acknowledged writes survive | fixed | "refused before they run" in `e2e/src/api/failed-commits.ts` | Any refusal but a 404 now ends a transaction of libSQL's. |
-| [A second connection to a replica's file took it back in time, or was stuck](replica-shared-file.md) | A sync brings every acknowledged write, and a forgotten replica recovers by itself | fixed, unless the syncs overlap | `SharedFileTest`, and "serves a second connection" in `e2e/src/sync.test.ts` | A connection or a copy that is forgotten costs the others a whole download too. |
+| [A second connection to a replica's file took it back in time, or was stuck](replica-shared-file.md) | A sync brings every acknowledged write, and a forgotten replica recovers by itself | fixed, unless the syncs overlap or one has idled very long | `SharedFileTest`, and "serves a second connection" in `e2e/src/sync.test.ts` | A connection or a copy that is forgotten costs the others a whole download too. |
 | [Slow pulls of one database ended an edge](slow-pulls-end-an-edge.md) | one tenant cannot stop a node | fixed | "slow pulls" in `e2e/src/floods/one-node.ts` | A pull whose plan has no room gets 503. |
 | [The last defence barred a neighbour of requests that it could not shed](defence-bars-the-innocent.md) | the database that took a resource goes without | fixed | `MemoryWatchTest.holdersThatCannotBeShedGetNobodyElseBarred` | none |
 | [A refused COMMIT waited for a ROLLBACK that Knex never sends, and wrecked a replica's migration](refused-commit-waits-for-rollback.md) | Reads are never refused for storage, and foreign keys are off only while `migrate()` runs | fixed | `FailedCommitTest`, and `e2e/src/api/failed-commits.ts` | One more field in a baton, which a host of level 6 ignores. |
