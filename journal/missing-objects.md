@@ -20,6 +20,7 @@ Operators used to move pointers away to restore past a gap. That no longer hides
 
 Two copies of each note would cost readers nothing, but would not help an emptied main place or an old backup. So readers search the other places.
 A place that does not answer is passed over if the shard has any note, since a restore must not need a region that it has left. So a lost last note, an older one that remains and a silent place together still give an older state.
+At first every place had to answer for any shard with no note. A restored fleet whose own regional folder was missing could then not load its shards from the lost fleet, so that now holds only if the main place has an older state.
 The status and the override's check search only the main place and the asked host's own, since they have seconds to answer.
 
 ## The last object

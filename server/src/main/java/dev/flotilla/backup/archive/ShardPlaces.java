@@ -121,7 +121,8 @@ public record ShardPlaces(Backup backup, int shard) {
 
   /**
    * Empty if the place has no snapshot of the shard. A shard that has notes must not need a place
-   * that they do not name, so then it is empty too if the place does not answer.
+   * that they do not name, so then it is empty too if the place does not answer. So it is if the
+   * main place has no older state to pass for the last, as in a fleet that has just been restored.
    */
   private Optional<Chain.Listing> search(String place, List<Note> notes) {
     Archive archive = archiveIn(place);
@@ -135,7 +136,7 @@ public record ShardPlaces(Backup backup, int shard) {
                       .filter(it -> !it.snapshots().isEmpty())
                       .map(Archive::listFromNewest));
     } catch (Failure failure) {
-      if (notes.isEmpty()) {
+      if (notes.isEmpty() && !archiveIn(MAIN).snapshots().isEmpty()) {
         throw Code.UNAVAILABLE.because(
             "no note says where shard %s is backed up, and the place of the region %s fails: %s"
                 .formatted(shard, place, failure.getMessage()));

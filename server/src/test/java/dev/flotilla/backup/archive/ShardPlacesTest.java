@@ -114,6 +114,13 @@ class ShardPlacesTest {
   }
 
   @Test
+  void unlessTheShardIsNew() {
+    asia.isDown = true;
+
+    assertThat(backup.shard(1000).isBegun()).isFalse();
+  }
+
+  @Test
   void twoRegionsMayShareAStore() {
     lead("eu-west", 1);
     lead("eu-east", 2);
