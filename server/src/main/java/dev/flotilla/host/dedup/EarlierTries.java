@@ -52,7 +52,10 @@ public final class EarlierTries implements LeaderFeature {
   /** Names this leader's clock, by its node and the nanosecond at which it began. */
   private final long id;
 
-  /** What other leaders have logged, of any database that is here, is from before this. */
+  /**
+   * What other leaders have logged, of any database that is here, is from before this. A move
+   * renews it only as it ends, just after its database has begun to serve.
+   */
   private long inheritedNanos;
 
   public EarlierTries(NodeContext context, ShardLeader leader) {
@@ -98,19 +101,20 @@ public final class EarlierTries implements LeaderFeature {
    * client has gone, as that of a try which was held up on its way to the edge usually has.
    */
   public CompletableFuture<Boolean> isOvertaken(QueryCall call, UnusedKey unused) {
-    long notedNanos = unused.getLeader() == id ? unused.getLeaderNanos() : inheritedNanos;
     return askAbout(call, /* checkClient= */ true)
         .thenCompose(arrival -> {
           if (call.edge == unused.getEdge()) {
             return completedFuture(call.arrivedAt - unused.getArrivedAt() < 0);
           }
-          return arrival.earliestNanos - notedNanos > 0
+          return unused.getLeader() == id && arrival.earliestNanos - unused.getLeaderNanos() > 0
               ? completedFuture(false)
               : compare(call, unused, /* round= */ 1);
         });
   }
 
-  /** Asks both edges. If the other has gone, the call cannot be shown to be the later. */
+  /**
+   * Asks both edges. If the other has gone, the call must be newer than this leader's inheritance.
+   */
   private CompletableFuture<Boolean> compare(QueryCall call, UnusedKey unused, int round) {
     long askedNanos = context.loop().nanoTime();
     Attempt any = Attempt.newBuilder().setEdge(unused.getEdge()).build();
@@ -123,13 +127,23 @@ public final class EarlierTries implements LeaderFeature {
     return askAbout(call, /* checkClient= */ false)
         .thenCompose(own ->
             other.thenCompose(noted -> {
-              if (noted.isPresent() && own.isAfter(noted.get())) {
+              if (noted.isPresent() ? own.isAfter(noted.get()) : isAfterInheritance(own, unused)) {
                 return completedFuture(false);
               }
-              return noted.isEmpty() || noted.get().isAfter(own) || round == MAX_ROUNDS
+              if (noted.isEmpty()) {
+                // It may be the later try, whose answer would then have to fence the others.
+                return failedFuture(
+                    Code.UNAVAILABLE.because(
+                        "the edge of another request with this Idempotency-Key is out of reach"));
+              }
+              return noted.get().isAfter(own) || round == MAX_ROUNDS
                   ? completedFuture(true)
                   : compare(call, unused, round + 1);
             }));
+  }
+
+  private boolean isAfterInheritance(Arrival own, UnusedKey unused) {
+    return unused.getLeader() != id && own.earliestNanos - inheritedNanos > 0;
   }
 
   private CompletableFuture<Arrival> askAbout(QueryCall call, boolean checkClient) {
