@@ -141,6 +141,18 @@ class EarlierTriesTest extends OneDatabase {
   }
 
   @Test
+  void aTryOfUnknownOrderGetsNoFinalAnswer() {
+    long first = arrive();
+    long last = arrive();
+    world.runFor(Duration.ofMillis(20));
+    // That node has no edge, as if it had restarted.
+    rig.run(pay(EDGE, first).setEdgeNode("b"));
+
+    assertThat(world.awaitFailure(rig.send(pay(OTHER_EDGE, last))).code())
+        .isEqualTo(Code.UNAVAILABLE);
+  }
+
+  @Test
   void anEdgeMaySendTheSameTryAgain() {
     long only = arrive();
     rig.run(pay(EDGE, only));
