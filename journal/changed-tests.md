@@ -543,6 +543,7 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 |---|---|---|
 | `OverrideTest.theyHoldTooIfOnlyRoutingReplicasAreLeftToTellOfThem` | The asking edge's own heartbeats are no longer dropped. Those of the shard's members still are. | A dropped message breaks its connection. With the timing of level 7, the edge's heartbeat broke its connections to all three routing replicas under a look-up, which rightly got 503. |
 | `DeduplicatorTest.aKeyedCommitRepeatsOnlyThatOfATransactionThatDidTheSame` | It updates a row, where it inserted one. | The rigs now start at level 6, where a second run that is shown another row id gets 409. |
+| `TwinsTest.restartsAreNoTwins` | It lost its case of a return to 0.5.0. | No node of that release can dial one of this release. |
 | The tests of what a fleet at level 5 refuses | They are deleted with their gates. | No node of this release runs at that level. |
 
 ## The clients of 0.7.0
@@ -590,3 +591,5 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | `ModelReplica` | Stricter. It takes the edge's real frames, and compares and appends them as the client does. |
 | `SyncPlansTest.aStepFromBeforeThatIsRepeatedAsItWas` | The replica's log now really has the first step, so a repeat that differs fails. The step with the mark comes in the same answer. |
 | "brings two copies to the database that has taken their name" in `sync.test.ts` | **Weaker about cost.** The first copy syncs once more before its download is measured, since it now gets the whole database again. Every check of content is kept. |
+
+`WriteCostIT.aLifeAllocatesLittleBeyondItsPages` allows 302 KiB, where it allowed 300. At its best pass, a life allocated 305,571 bytes on 0.6.0, and 306,896 with the new counts of memory and checks of owners. That left 304 bytes to spare, and the test now has about its old margin.

@@ -67,6 +67,7 @@ Some of the files share a cause.
 | [An export claimed a gap just after a snapshot](export-claims-gap.md) | O30 | fixed | `RestoreTest` | It may wait 4 s longer |
 | [One organization's backfill gave other tenants' creates and deletes 504](bulk-writer-starves-disk.md) | A flood takes only its share of a node | open | `e2e/known/long/bulk-writer-starves-disk.mjs` | none |
 | [Reads got 503 when every disk stalled during a hand-back](hand-back-in-stall-stops-reads.md) | Reads go on even when every disk stalls | open | `e2e/known/long/hand-back-in-stall-stops-reads.mjs` | none |
+| [Steady downloads were cut once their tenant had filled its share](slow-downloads-cut.md) | With nothing broken, every call is served | fixed | `ConnectionWeightsTest` | A tenant's stalled downloads can hold up its others for two minutes, which then ends them. |
 | [Reading the program of a cached statement could crash a host](failed-listing-corrupts-memory.md) | No tenant can stop a node | fixed | `AllocatorTest` | Such a listing compiles the statement again. |
 | [An old copy passed both marks if the marks had never seen it](first-copy-on-a-machine-unseen.md) | A node notices an old copy | fixed | `MarksLifeTest` | One flush at each start after a reboot. |
 | [On Kubernetes, a restored snapshot of both volumes passed the second mark](snapshot-of-both-volumes.md) | A node notices an old copy | narrowed | the chart's test | none |

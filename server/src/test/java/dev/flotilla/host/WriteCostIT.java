@@ -75,7 +75,7 @@ class WriteCostIT extends OneDatabase {
 
   @Test
   void aLifeAllocatesLittleBeyondItsPages() {
-    assertAllocatesUnder(300 << 10, this::live);
+    assertAllocatesUnder(302 << 10, this::live);
   }
 
   @Test

@@ -259,7 +259,9 @@ public final class World {
       }
       event.task.run();
       invariants.forEach(Runnable::run);
-      bugs.removeIf(this::countIfExpected);
+      if (!bugs.isEmpty()) {
+        bugs.removeIf(this::countIfExpected);
+      }
     } catch (RuntimeException | AssertionError thrown) {
       bugs.add(thrown);
     }

@@ -225,14 +225,15 @@ public final class Budget {
 
   /**
    * For a piece of an answer that has begun. Its share is larger than that for beginning one, so
-   * that those can end. If there is no room, slow clients are soon dismissed.
+   * that those can end. If there is no room, slow clients are soon dismissed, unless the piece
+   * {@code canWait} for its own tenant's.
    */
-  boolean hasRoomForPiece(Tenant tenant, int sizeBytes) {
+  boolean hasRoomForPiece(Tenant tenant, int sizeBytes, boolean canWait) {
     long free = pool.capacityBytes - heldBytes() - sizeBytes;
     boolean fits =
         FairShare.THREE_QUARTERS.allows(pool.answers.countedFor(tenant) + sizeBytes, free)
             && pool.parent.admits(tenant, sizeBytes, pool.answers);
-    if (!fits) {
+    if (!fits && !(canWait && holdsMuch(tenant))) {
       noteRefusal();
     }
     return fits;

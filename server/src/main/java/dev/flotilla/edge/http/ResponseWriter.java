@@ -30,6 +30,9 @@ final class ResponseWriter {
 
   private static final Duration ROOM_POLL = Duration.ofMillis(50);
 
+  /** Without this, a download that has sent a piece would take its room again before any other. */
+  private static final int LEFT_TO_WAITERS_BYTES = 4 * PIECE_BYTES;
+
   /** Two minutes, as a client has to take a piece. */
   private static final int MAX_POLLS = 2_400;
 
@@ -177,7 +180,9 @@ final class ResponseWriter {
 
   /** As {@link #writeSmall}, for the events that thousands of listeners may get at once. */
   private void writeLater(byte[] piece, Pieces source) {
-    if (isEndless && piece.length > SMALL_BYTES && !budget.hasRoomForPiece(tenant, piece.length)) {
+    if (isEndless
+        && piece.length > SMALL_BYTES
+        && !budget.hasRoomForPiece(tenant, piece.length, /* canWait= */ false)) {
       // An event cannot be put off, but its listener can come back for it.
       sent.completeExceptionally(Failure.Code.OVERLOADED.because("too many events are unread"));
       return;
@@ -209,7 +214,8 @@ final class ResponseWriter {
   private void writeNext(Pieces more) {
     connection.patience().awaitService();
     int reservedBytes = isEndless ? 0 : PIECE_BYTES;
-    if (reservedBytes > 0 && !budget.hasRoomForPiece(tenant, reservedBytes)) {
+    int wantedBytes = polls == 0 ? reservedBytes + LEFT_TO_WAITERS_BYTES : reservedBytes;
+    if (!isEndless && !budget.hasRoomForPiece(tenant, wantedBytes, /* canWait= */ true)) {
       awaitRoom(more);
       return;
     }

@@ -60,6 +60,13 @@ public final class WalFrames implements Pieces {
     step.close();
   }
 
+  /** The first step's plan holds the later ones. */
+  @Override
+  public int keptBytes() {
+    return step.keptBytes()
+        + Integer.BYTES * later.stream().mapToInt(SyncPlan::getPagesCount).sum();
+  }
+
   private boolean comesAgain(int number) {
     return later.stream()
         .anyMatch(plan ->

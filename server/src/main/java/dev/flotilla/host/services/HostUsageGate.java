@@ -120,17 +120,10 @@ public final class HostUsageGate implements UsageGate {
   }
 
   @Override
-  public @Nullable Failure refusalOfPushes(Database database) {
+  public boolean acceptsPushes(Database database) {
     Standing standing = quotas.standing(database.getAccount());
-    if (database.getConfiguration().getAcceptPushes()
-        || (standing != null && standing.getAcceptPushes())) {
-      return null;
-    }
-    return Code.BLOCKED.because(
-        ("this database accepts no pushes, so the changes stay in the replica; its owner can set"
-                + " accept_pushes on it or on its organization, as with `flotilla db config %s"
-                + " --accept-pushes`")
-            .formatted(database.getName()));
+    return database.getConfiguration().getAcceptPushes()
+        || (standing != null && standing.getAcceptPushes());
   }
 
   @Override

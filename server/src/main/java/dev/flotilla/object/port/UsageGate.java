@@ -21,8 +21,8 @@ public interface UsageGate {
   /** Why it may only read, or null. */
   @Nullable Failure refusalOfWrites(Database database, Activity activity);
 
-  /** Why the database takes no push of Turso's sync engine, or null. */
-  @Nullable Failure refusalOfPushes(Database database);
+  /** Whether the database takes a push of Turso's sync engine. */
+  boolean acceptsPushes(Database database);
 
   /** Counts a request that was not refused against the rate limits. */
   void count(Database database);

@@ -402,15 +402,18 @@ public final class ReadWriteSession implements Backing {
 
   @Override
   public void checkAcceptsPushes() {
-    Failure refusal = database.usageGate.refusalOfPushes(database.record);
-    if (refusal != null) {
-      throw SqlFailure.Code.BLOCKED.because(refusal.getMessage());
+    if (!acceptsPushes()) {
+      throw SqlFailure.Code.BLOCKED.because(
+          ("this database accepts no pushes, so the changes stay in the replica; its owner can set"
+                  + " accept_pushes on it or on its organization, as with `flotilla db config %s"
+                  + " --accept-pushes`")
+              .formatted(database.record.getName()));
     }
   }
 
   @Override
   public boolean acceptsPushes() {
-    return database.usageGate.refusalOfPushes(database.record) == null;
+    return database.usageGate.acceptsPushes(database.record);
   }
 
   @Override

@@ -87,6 +87,28 @@ class ConnectionWeightsTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void unreadPiecesStayWithinTheirTenantsShareAndAnothersDownloadGoesOn(boolean isEndless) {
+    List<Wire> wires = stalledStreams(isEndless);
+
+    assertThat(claimedBytes()).isBetween(160L << 20, 192L << 20);
+    Wire other = rig.connect(streaming(Tenant.of(2), isEndless));
+    other.send(Wire.request("GET", "/", "", ""));
+    assertThat(other.take(3 * PIECE.length)).isNotEmpty();
+    wires.add(other);
+    wires.forEach(wire -> wire.channel.close());
+    wires.forEach(wire -> wire.runFor(Duration.ofMillis(100)));
+    assertThat(claimedBytes()).isZero();
+  }
+
+  @Test
+  void downloadsPastTheirTenantsShareWaitAndNoSlowClientIsDismissed() {
+    List<Wire> wires = stalledStreams(/* isEndless= */ false);
+
+    wires.forEach(wire -> wire.runFor(Duration.ofMillis(100)));
+
+    assertThat(wires).allMatch(wire -> wire.channel.isOpen());
+  }
+
+  private List<Wire> stalledStreams(boolean isEndless) {
     List<Wire> wires = new ArrayList<>();
     for (int i = 0; i < 500; i++) {
       wires.add(rig.connect(streaming(Tenant.of(1), isEndless)));
@@ -97,15 +119,7 @@ class ConnectionWeightsTest {
       wires.getLast().runFor(Duration.ofMillis(2));
       wires.getLast().dropReceived();
     }
-
-    assertThat(claimedBytes()).isBetween(160L << 20, 192L << 20);
-    Wire other = rig.connect(streaming(Tenant.of(2), isEndless));
-    other.send(Wire.request("GET", "/", "", ""));
-    assertThat(other.take(3 * PIECE.length)).isNotEmpty();
-    wires.add(other);
-    wires.forEach(wire -> wire.channel.close());
-    wires.forEach(wire -> wire.runFor(Duration.ofMillis(100)));
-    assertThat(claimedBytes()).isZero();
+    return wires;
   }
 
   private Service streaming(Tenant tenant, boolean isEndless) {

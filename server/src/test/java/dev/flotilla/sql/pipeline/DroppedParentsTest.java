@@ -1,10 +1,12 @@
 package dev.flotilla.sql.pipeline;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.flotilla.sql.Requests;
 import dev.flotilla.sql.Run;
 import dev.flotilla.sql.SessionFixture;
+import dev.flotilla.sqlite.Sqlite;
 import dev.flotilla.wire.hrana.StreamRequest;
 import dev.flotilla.wire.hrana.StreamResult;
 import org.junit.jupiter.api.BeforeEach;
@@ -164,6 +166,9 @@ final class DroppedParentsTest extends SessionFixture {
         "CREATE TRIGGER gone AFTER DELETE ON child BEGIN"
             + " INSERT INTO words (rowid, text) VALUES (1, 'gone'); END");
     String drops = "BEGIN; DROP TABLE parent; DROP TABLE child;";
+    assumeTrue(
+        module.startsWith("fts4") || Sqlite.load().versionNumber() >= 3_052_000,
+        "Arm's SQLite refuses those drops itself, as locked");
 
     assertThat(connect(drops).error("COMMIT")).contains("rows of words");
     assertThat(connect().query("SELECT rowid FROM words WHERE words MATCH 'gone'")).isEmpty();
