@@ -9,4 +9,6 @@ A tester of [the pool of heap](../one-heap-pool.md) found this regression. Of 50
 
 **Cause.** A download that had to wait for its own tenant's share counted as a refusal. After a refusal, the edge dismisses every client that has kept it waiting for 2 s, and a steady slow reader does.
 
-**Fix.** Such a wait does not count. A first try let it count after 30 s, and 12 of the 500 were still cut. A download that has just sent a piece also leaves room for those that wait, or it would always take its own room again. No test covers that second rule.
+**Fix.** Such a wait does not count. A first try let it count after 30 s. A download that has just sent a piece also leaves room for those that wait, or it would always take its own room again. No test covers that second rule.
+
+**A second cause.** Between 12 and 32 of the 500 were still cut in four runs. We blamed the 30 s, wrongly: nobody had been dismissed. The host's new bound on answers that wait for links refused pieces at once, and the edge gave up after four tries in 1.5 s. It now tries for 6 s (`PatientCallsTest`).

@@ -33,10 +33,19 @@ record PatientCalls(Loop loop, ShardClient shards) {
   /** For a call that changes nothing. */
   <Q extends MessageLite, A extends MessageLite> CompletableFuture<A> read(
       Route route, Method<Q, A> method, Q request) {
+    return read(() -> call(route, method, request), ATTEMPTS);
+  }
+
+  /** Only the time bounds its attempts, since a busy link refuses a large answer at once. */
+  <A> CompletableFuture<A> readLarge(Supplier<CompletableFuture<A>> attempt) {
+    return read(attempt, Integer.MAX_VALUE);
+  }
+
+  private <A> CompletableFuture<A> read(Supplier<CompletableFuture<A>> attempt, int attempts) {
     long lastNanos = loop.nanoTime() + LAST_READ_RETRY.toNanos();
     return persist(
-        () -> Futures.unavailableIfLost(call(route, method, request)),
-        ATTEMPTS,
+        () -> Futures.unavailableIfLost(attempt.get()),
+        attempts,
         () -> loop.nanoTime() - lastNanos > 0);
   }
 

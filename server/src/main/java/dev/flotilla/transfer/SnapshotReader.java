@@ -76,11 +76,10 @@ final class SnapshotReader implements Pieces {
             ? ReadPages.newBuilder().setFirst(first).setCount(count)
             : ReadPages.newBuilder().addAllNumbers(numbers.subList(first - 1, first - 1 + count));
     return database
-        .call(route ->
-            leaders.read(
-                route,
-                CopyCalls.READ,
-                request.setSnapshot(snapshot.toBuilder().setRoute(route)).build()))
+        .call(route -> {
+          ReadPages routed = request.setSnapshot(snapshot.toBuilder().setRoute(route)).build();
+          return leaders.readLarge(() -> leaders.call(route, CopyCalls.READ, routed));
+        })
         .thenApply(pages -> pages.getBytes().toByteArray());
   }
 

@@ -31,6 +31,22 @@ class PatientCallsTest {
   }
 
   @Test
+  void aLargeReadOutlastsFiveSecondsOfRefusals() {
+    World world = new World(1, Topologies.of("a", "b"));
+    world.boot(_ -> {});
+    NodeContext edge = world.context("a");
+    PatientCalls leaders = new PatientCalls(edge.loop(), new ShardClient(edge, new OneShard()));
+
+    var read =
+        leaders.<String>readLarge(() ->
+            world.nanos() < Duration.ofSeconds(5).toNanos()
+                ? CompletableFuture.failedFuture(Code.OUTCOME_UNKNOWN.because("the link is busy"))
+                : completedFuture("pages"));
+
+    assertThat(world.await(read)).isEqualTo("pages");
+  }
+
+  @Test
   void aReadOutlastsAFailoverButNotHalfOfAQuerysTime() {
     World world = new World(1, Topologies.of("a", "b"));
     world.boot(_ -> {});
