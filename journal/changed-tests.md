@@ -577,11 +577,11 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 
 | Test | Change |
 |---|---|
-| `BackupCostTest.requestsGrowWithHostsAndNotWithShards` | **Weaker.** A busy host may make 10 requests in a round, where it was 8. Those are the put and the delete of the [marks that follow a bundle](missing-objects.md#the-last-object). |
+| `BackupCostTest.requestsGrowWithHostsAndNotWithShards` | **Weaker.** A busy host may make 9 requests in a round, where it was 8, for the put and the delete of the [marks that follow a bundle](missing-objects.md#the-last-object). A second reader found that a first bound of 10 let the rejected design's 470 requests pass. The bound is now 450, and 425 were measured. |
 | `BundledLogTest.sectionsCountOnlyThroughPointer` | Reversed, since it had expected the bug. |
 | The export from a lost fleet in `backup.test.ts` | Stricter. It must be refused first, and then passes with `--accept-older`. |
 | `BackupAudit`, and the damaged object in `region-restore.test.ts` | As strict. The first exports from its stopped fleet with `--accept-older`, and the second expects that option in the refusal. |
-| `BackupPromises` | Its checks of expiry, healing and restores leave out a shard that was led for a moment and never placed. They used to wait for its restore, or throw. Every placed shard is still checked. |
+| `BackupPromises` | Its checks of expiry, healing and restores leave out a shard that was led for a moment and never placed. They used to wait for its restore, or throw. Every placed shard is still checked. A second reader found that the list of placed shards came from the very backup under judgement, so a backup that lost a placement excused itself. It now comes from the sequencer. |
 | `SimThreads` | A thread that reads ahead may now pause, which takes no time, as its requests take none. |
 
 ## Several connections to one replica's file

@@ -64,6 +64,7 @@ Some of the files share a cause.
 | [A leader read a damaged segment, and went on building on it](leader-builds-on-damaged-segment.md) | BK9 | fixed | `UploaderTest` | A sixteenth of the log since the last snapshot is read back every 10 hours |
 | [A region's restore filled the disks of healthy hosts, and stopped them](restore-fills-healthy-hosts.md) | O20, B17 | partly fixed | `DamagedBackupTest` | A restore can be refused for want of room |
 | [A restore undoes the confirmed delete of a checkpoint](deleted-checkpoint-returns.md) | O33 | open | `BackupContentTest`, expected to fail | none |
+| [One shard's large expiry keeps the old backups of a host's other shards](expiry-waits-for-other-shards.md) | O34 | open | `ExpiryQueueTest`, expected to fail | none |
 | [An export claimed a gap just after a snapshot](export-claims-gap.md) | O30 | fixed | `RestoreTest` | It may wait 4 s longer |
 | [One organization's backfill gave other tenants' creates and deletes 504](bulk-writer-starves-disk.md) | A flood takes only its share of a node | open | `e2e/known/long/bulk-writer-starves-disk.mjs` | none |
 | [Reads got 503 when every disk stalled during a hand-back](hand-back-in-stall-stops-reads.md) | Reads go on even when every disk stalls | open | `e2e/known/long/hand-back-in-stall-stops-reads.mjs` | none |

@@ -30,6 +30,7 @@ import dev.flotilla.storage.Batch;
 import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
+import dev.flotilla.wire.catalog.Placement;
 import dev.flotilla.wire.placer.HostPoll;
 import dev.flotilla.wire.status.NodeStatus;
 import java.nio.file.Path;
@@ -177,6 +178,13 @@ public final class Fleet implements AutoCloseable {
         .filter(it -> it.isUp() && reports().get(it.name()).hasSequencerEpoch())
         .findFirst()
         .orElseThrow();
+  }
+
+  /** The shards that the sequencer has placed. Call it when the fleet is at rest. */
+  public List<Integer> placedShards() {
+    return control(sequencer()).activeEpoch().orElseThrow().log.map().placements().stream()
+        .map(Placement::getShard)
+        .toList();
   }
 
   public Replicas replicas(Machine machine) {

@@ -57,7 +57,7 @@ class BackupCostTest {
 
     // A bundle with entries is followed by one with their marks, which takes a put and a delete.
     demand.start(0, 20);
-    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 10);
+    assertThat(requestsInMinute()).isLessThan(OF_CATALOG + HOSTS * ROUNDS * 9);
     assertThat(backup.main.objects().names("/bundles/")).hasSizeLessThan(HOSTS * 10);
   }
 

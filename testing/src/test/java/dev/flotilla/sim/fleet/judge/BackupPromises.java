@@ -12,7 +12,6 @@ import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import dev.flotilla.backup.archive.Archive;
 import dev.flotilla.backup.archive.Backup;
-import dev.flotilla.backup.archive.CatalogHistory;
 import dev.flotilla.backup.archive.Chain;
 import dev.flotilla.backup.archive.PlacedSnapshot;
 import dev.flotilla.backup.archive.Point;
@@ -151,7 +150,7 @@ public final class BackupPromises {
 
   /** A shard may have had a leader for a moment, and then be dropped since it was never placed. */
   private List<Integer> placedShards() {
-    List<Integer> placed = new CatalogHistory(backup.catalog()).shards();
+    List<Integer> placed = fleet.placedShards();
     return claims.keySet().stream().filter(placed::contains).toList();
   }
 
