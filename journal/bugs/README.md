@@ -75,6 +75,9 @@ Some of the files share a cause.
 | [A second mark that was deleted came back without its history](cleaned-mark-loses-history.md) | A node notices an old copy | fixed | `RecoveryTest.aSecondMarkThatIsDeletedComesBackWhole` | none |
 | [A write that had waited committed after its client had gone or its token had died](waited-write-commits-unwanted.md) | D30, S8, S31 | fixed | `StillWantedTest`, `DeliveryTest` | A write that comes over 100 ms late keeps the lock for a round trip to its edge. |
 | [One failed question to an edge dropped all of its waiting requests](silent-edge-drops-requests.md) | D9 | fixed | `StillWantedTest.aSilentEdgesWriteWaitsAndCommitsOnlyOnceItAnswers` and the two after it | A paused edge's write can keep its database's lock for up to 2 s. |
+| [Some answers to a repeat do not keep its first try from writing](some-answers-fence-nothing.md) | D6 | open | three tests in `EarlierTriesTest`, and `e2e/known/long/app-key-refusal-fences-nothing.mjs`, expected to fail | none |
+| [A move let a first try write after its repeat had been answered](fence-lost-in-move.md) | D6 | fixed | `EarlierTriesTest.norDoesItPayWhileAMoveIsEnding` and `evenIfTheRepeatsEdgeHasGone` | If the repeat's edge has gone, a sound retry gets 503 until the move has ended. |
+| [A write can commit just after its client has hung up](late-hang-up-missed.md) | D30 | open | `StillWantedTest.soIsOneWhoseClientHasOnlyJustGone`, expected to fail | none |
 | [A keyed payment whose repeat was refused was then made by its first try](refused-repeat-applied-later.md) | D6 | fixed, but for a limit | `EarlierTriesTest`, `e2e/src/paused-edge.test.ts` | A keyed write that changes nothing takes a round of the log, and about 200 bytes for a day. |
 | [A race at an edge stopped a node, or dropped every tenant's waiting requests](edge-race-on-pooled-query.md) | D9 | fixed | `AttemptsOfClientLoopsTest` | One small object for each query that leaves its edge or waits |
 | [A fast monotonic clock dated commits late, and a branch from the past lacked confirmed writes](fast-clock-ages-an-answer.md) | `restores` | fixed | `CommitClockTest.aFastMonotonicClockDatesNoCommitLate` | none |

@@ -25,7 +25,7 @@ A request can lie unread at a paused edge, so its arrival is dated by the kernel
 The same tester hid a `COMMIT` behind a semicolon, so a request is now spared its entry only if every statement is of a kind that cannot commit.
 Refusals for `block_reads` and for a missing operation logged nothing either, and now do.
 A try whose order could not be found, since the other edge was paused, ran and logged nothing, so a still earlier one paid after its refusal. It now gets 503.
-A second tester then saw a first try pay during a move, 6 times in 24. A shortcut took any try that was newer than the leader's last arrival for the later one, but a database serves before its move has ended. That shortcut now holds only if the refused try's edge has gone, so both faults together can still let a first try through.
+A second tester then saw a first try pay during a move, 6 times in 24. A shortcut took any try that was newer than the leader's last arrival for the later one, but a database serves before its move has ended. That shortcut now holds only if the refused try's edge has gone, and [the move has ended](fence-lost-in-move.md).
 
 **What is left.** A try that is held up before any edge, by a client that keeps its connection open, cannot be told from a new repeat: both are the same bytes, and come after the answer.
 A refusal of a token or of a suspended organization is not logged, nor is the edge's refusal of an app key's call. Otherwise a dead token or a public key could fill a database's room for keys.

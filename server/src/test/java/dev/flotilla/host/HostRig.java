@@ -34,6 +34,7 @@ import dev.flotilla.storage.Key;
 import dev.flotilla.storage.Space;
 import dev.flotilla.storage.View;
 import dev.flotilla.transport.Method;
+import dev.flotilla.usage.Quotas;
 import dev.flotilla.wire.catalog.Account;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -60,6 +61,7 @@ import dev.flotilla.wire.shard.Found;
 import dev.flotilla.wire.shard.Grant;
 import dev.flotilla.wire.shard.ObjectInfo;
 import dev.flotilla.wire.shard.Query;
+import dev.flotilla.wire.usage.Standing;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -76,6 +78,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Three real hosts with two data shards. The test plays the sequencer and the edge. */
 public final class HostRig {
@@ -118,6 +121,7 @@ public final class HostRig {
   public boolean areTokensDead;
 
   public boolean isOverLimit;
+  public boolean isSuspended;
   public Duration history = HISTORY;
   public Duration routingAge = Duration.ZERO;
 
@@ -549,7 +553,7 @@ public final class HostRig {
             new RoutingClient(context),
             shards,
             _ -> {},
-            _ -> isOverLimit);
+            new Ledger());
     host.start();
     hosts.put(context.name(), host);
     new QueryPort(context).serve(host.queries());
@@ -557,6 +561,18 @@ public final class HostRig {
 
   private static Topology.Node node(String name, Role... roles) {
     return new Topology.Node(name, name, "region", Set.of(roles));
+  }
+
+  private final class Ledger implements Quotas {
+    @Override
+    public boolean isOverLimit(long account) {
+      return isOverLimit;
+    }
+
+    @Override
+    public @Nullable Standing standing(long account) {
+      return isSuspended ? Standing.newBuilder().setSuspended(true).build() : null;
+    }
   }
 
   private final class Workers implements TurnRunners {

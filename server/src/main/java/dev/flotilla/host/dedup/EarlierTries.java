@@ -54,7 +54,7 @@ public final class EarlierTries implements LeaderFeature {
 
   /**
    * What other leaders have logged, of any database that is here, is from before this. A move
-   * renews it only as it ends, just after its database has begun to serve.
+   * renews it only as it ends, so it says nothing of a database whose arrival is still open.
    */
   private long inheritedNanos;
 
@@ -127,7 +127,9 @@ public final class EarlierTries implements LeaderFeature {
     return askAbout(call, /* checkClient= */ false)
         .thenCompose(own ->
             other.thenCompose(noted -> {
-              if (noted.isPresent() ? own.isAfter(noted.get()) : isAfterInheritance(own, unused)) {
+              if (noted.isPresent()
+                  ? own.isAfter(noted.get())
+                  : isAfterInheritance(call, own, unused)) {
                 return completedFuture(false);
               }
               if (noted.isEmpty()) {
@@ -142,8 +144,10 @@ public final class EarlierTries implements LeaderFeature {
             }));
   }
 
-  private boolean isAfterInheritance(Arrival own, UnusedKey unused) {
-    return unused.getLeader() != id && own.earliestNanos - inheritedNanos > 0;
+  private boolean isAfterInheritance(QueryCall call, Arrival own, UnusedKey unused) {
+    return unused.getLeader() != id
+        && !leader.state().moves.openArrivals().contains(call.route.getSequence())
+        && own.earliestNanos - inheritedNanos > 0;
   }
 
   private CompletableFuture<Arrival> askAbout(QueryCall call, boolean checkClient) {

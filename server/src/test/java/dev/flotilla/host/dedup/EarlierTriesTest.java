@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.MoveRig;
 import dev.flotilla.host.OneDatabase;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.wire.catalog.Database;
 import dev.flotilla.wire.catalog.Entry;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierTriesTest extends OneDatabase {
   private static final String PAY = "INSERT INTO payments SELECT v FROM t";
   private static final String PAYMENTS = "SELECT count(*) FROM payments";
+  private static final String FIRST_TRY = "the first try's payments";
   private static final int EDGE = 1;
   private static final int OTHER_EDGE = 2;
 
@@ -34,8 +36,11 @@ class EarlierTriesTest extends OneDatabase {
     MOVE
   }
 
+  private MoveRig moves;
+
   @BeforeEach
   void openTheBank() {
+    moves = new MoveRig(rig);
     raiseLevel();
     rig.run(database, "CREATE TABLE payments(v)");
   }
@@ -62,6 +67,32 @@ class EarlierTriesTest extends OneDatabase {
     assertThat(paid(rig.run(pay(edge, arrive())))).isOne();
     assertThat(paid(rig.run(pay(edge, first)))).isOne();
     assertThat(rig.number(database, PAYMENTS)).isOne();
+  }
+
+  @Test
+  void norDoesItPayWhileAMoveIsEnding() {
+    long first = arrive();
+    rig.run(pay(EDGE, arrive()));
+    rig.run(database, INSERT);
+    moveWithoutEnding();
+
+    assertThat(paymentsAfterFirstTry(first)).isZero();
+    assertThat(paid(rig.run(pay(OTHER_EDGE, arrive())))).isOne();
+  }
+
+  @Test
+  void evenIfTheRepeatsEdgeHasGone() {
+    long first = arrive();
+    // That node has no edge, as if it had restarted.
+    rig.run(pay(EDGE, arrive()).setEdgeNode("b"));
+    rig.run(database, INSERT);
+    Database moving = moveWithoutEnding();
+
+    assertThat(paymentsAfterFirstTry(first)).isZero();
+
+    moves.conclude(moving);
+    assertThat(paymentsAfterFirstTry(first)).isZero();
+    assertThat(paid(rig.run(pay(OTHER_EDGE, arrive())))).isOne();
   }
 
   @ParameterizedTest
@@ -141,6 +172,43 @@ class EarlierTriesTest extends OneDatabase {
   }
 
   @Test
+  @ExpectedToFail(FIRST_TRY)
+  void soDoesARefusalOfTheRepeatsToken() {
+    rig.run(database, INSERT);
+    long first = arrive();
+    Query.Builder repeat = pay(EDGE, arrive());
+    repeat.getGrantBuilder().setTokenGeneration(database.getTokenGeneration() + 1);
+    assertThat(world.awaitFailure(rig.send(repeat)).code()).isEqualTo(Code.UNAUTHORIZED);
+
+    assertThat(paymentsAfterFirstTry(first)).as(FIRST_TRY).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(FIRST_TRY)
+  void soDoesARefusalForASuspension() {
+    rig.run(database, INSERT);
+    long first = arrive();
+    rig.isSuspended = true;
+    assertThat(world.awaitFailure(rig.send(pay(EDGE, arrive()))).code()).isEqualTo(Code.FORBIDDEN);
+    rig.isSuspended = false;
+
+    assertThat(paymentsAfterFirstTry(first)).as(FIRST_TRY).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(FIRST_TRY)
+  void soDoesAnAnswerOnANearlyFullDisk() {
+    rig.run(database, INSERT);
+    long first = arrive();
+    leaveRoom(50);
+    assertThat(world.await(rig.send(pay(EDGE, arrive()))).getResults(0).getError().getCode())
+        .isEqualTo("BLOCKED");
+    leaveRoom(900);
+
+    assertThat(paymentsAfterFirstTry(first)).as(FIRST_TRY).isZero();
+  }
+
+  @Test
   void aTryOfUnknownOrderGetsNoFinalAnswer() {
     long first = arrive();
     long last = arrive();
@@ -212,8 +280,28 @@ class EarlierTriesTest extends OneDatabase {
         world.runFor(Duration.ofSeconds(3));
       }
       case RESTART -> passHours(0);
-      case MOVE -> database = new MoveRig(rig).move(database, HostRig.OTHER_SHARD);
+      case MOVE -> database = moves.move(database, HostRig.OTHER_SHARD);
     }
+  }
+
+  /** The new shard serves the database, and the catalog has yet to end the move. */
+  private Database moveWithoutEnding() {
+    Database moving = moves.start(database, HostRig.OTHER_SHARD);
+    moves.awaitArrival(moving);
+    database = database.toBuilder().setRoute(moving.getMovingTo()).build();
+    return moving;
+  }
+
+  private void leaveRoom(long freeMib) {
+    world.machine("c").disk().setRoom(freeMib << 20, 1_000 << 20);
+    world.runFor(Duration.ofSeconds(2));
+  }
+
+  /** Lets the held-up try go on, at the edge that the repeat did not take. */
+  private long paymentsAfterFirstTry(long arrivedAt) {
+    var answer = rig.send(pay(OTHER_EDGE, arrivedAt));
+    world.runUntil(answer::isDone);
+    return rig.number(database, PAYMENTS);
   }
 
   /** A request reaches its edge. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.flotilla.host.HostRig;
 import dev.flotilla.host.OneDatabase;
+import dev.flotilla.known.ExpectedToFail;
 import dev.flotilla.runtime.Failure.Code;
 import dev.flotilla.runtime.Futures;
 import dev.flotilla.wire.shard.Answer;
@@ -60,6 +61,18 @@ class StillWantedTest extends OneDatabase {
 
     assertThat(world.awaitFailure(rig.send(write)).code()).isEqualTo(Code.UNAVAILABLE);
     assertThat(rig.number(database, COUNT)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail("rows written after the hang-up")
+  void soIsOneWhoseClientHasOnlyJustGone() {
+    Query.Builder write = rig.query(database, INSERT).setSentAt(rig.edgeTime());
+    rig.unawaited = write.getAttempt();
+    world.runFor(Duration.ofMillis(50));
+
+    world.runUntil(rig.send(write)::isDone);
+
+    assertThat(rig.number(database, COUNT)).as("rows written after the hang-up").isZero();
   }
 
   @ParameterizedTest
