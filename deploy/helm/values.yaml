@@ -28,6 +28,8 @@ fleet: {}
 envFromSecret: ""
 # A copy of a lost fleet's Secret NAME-fleet. The install then restores that fleet from its backup.
 restoreFrom: ""
+# Restore though the backup of the catalog has lost its end.
+acceptOlder: false
 
 service: {type: ClusterIP, port: 8443, clusterIP: "", annotations: {}}
 publicUrl: "" # The Service's own address.

@@ -107,6 +107,8 @@ Some of the files share a cause.
 | [Writes that a fleet's restore brought back were not counted, if their database had just moved](restored-writes-uncounted.md) | B11 | fixed | `OverrideTest.writesThatAShardHasLostAfterAMoveTookThemAreCountedOnce`, `UncountedStaysTest` | After an override or a restore, the ledger asks each account's shards once more. If it finds a gap, it asks every shard twice. Level 6 has a call and a command. |
 | [On lossy links, a change can get 504 though nothing is down](change-times-out-on-lossy-links.md) | D9 | open | None shows it each time. `bin/soak --seed 151603 --site-delay 30 --loss 2 --minutes 5` showed it. | none |
 | [A request that has run gets 504 when its edge has no room for the answer](answer-finds-no-room.md) | U16, X11 | open | `BudgetTest.anAnswerWaitsForRoom`, expected to fail | none |
+| [A restore exits with 0 though a host's bundles are gone](lost-bundles-pass-for-the-end.md) | A restore gives all that was claimed, or says what is missing | open | `e2e/known/long/lost-bundles-pass-for-the-end.mjs`, expected to fail | none |
+| [A catalog's backup that had lost its end passed for sound](lost-catalog-end-undoes-delete.md) | A restore gives all that was claimed, or says what is missing | fixed, but open for a loss of the last 10 s | `CatalogEndTest`; `e2e/known/long/lost-catalog-end-undoes-delete.mjs`, expected to fail | The restore past a gap in the catalog can need `--accept-older`. |
 | [A restore from the backup loses its last seconds](backup-last-seconds.md) | B8, N2 | open | `e2e/known/backup-last-seconds.mjs`, expected to fail | none |
 | [A `content=` table that is named as a shadow table cannot be written](clients5-content-table.md) | P15, P19 | open | `sql.KnownBugsTest.aContentTableCanBeWrittenWhateverItsName`, expected to fail; `GuardTest.contentTableThatIsNamedAsAShadowSaysHowToFreeIt` | none |
 | [A power cut within 15 s of a member's loss stops a shard](history-power-cut-after-loss.md) | B7 | open | `e2e/known/history-power-cut-after-loss.mjs`, expected to fail | none |

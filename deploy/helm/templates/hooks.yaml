@@ -46,7 +46,7 @@ spec:
       containers:
         - name: {{ $step }}
           {{- include "flotilla.container" $ | nindent 10 }}
-          args: [fleet, chart, {{ $step }}, --release={{ $.Release.Name }}{{ if eq $step "prepare" }}, /etc/flotilla/topology.json{{ with $.Values.restoreFrom }}, --restore-from={{ . }}{{ end }}{{ end }}]
+          args: [fleet, chart, {{ $step }}, --release={{ $.Release.Name }}{{ if eq $step "prepare" }}, /etc/flotilla/topology.json{{ with $.Values.restoreFrom }}, --restore-from={{ . }}{{ if $.Values.acceptOlder }}, --accept-older{{ end }}{{ end }}{{ end }}]
           env: {{- include "flotilla.operatorEnv" $ | nindent 12 }}
           {{- with $.Values.envFromSecret }}
           envFrom: [{secretRef: {name: {{ . }}}}]

@@ -34,7 +34,7 @@ export async function loseFleet({ prepare, last }) {
   return org;
 }
 
-async function backedUp(cluster) {
+export async function backedUp(cluster) {
   const now = Date.now();
   const asOf = async () => (await cluster.admin("GET", "/status")).json?.backed_up_as_of;
   if (!(await until(60, async () => Date.parse(await asOf()) > now))) {

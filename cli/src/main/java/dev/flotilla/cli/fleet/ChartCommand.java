@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.flotilla.cli.fleet.KubernetesApi.Kind;
 import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.restore.FleetRestore;
 import dev.flotilla.cli.restore.ShardRestores;
 import dev.flotilla.client.Reply;
 import dev.flotilla.node.FleetFile;
@@ -49,11 +50,13 @@ final class ChartCommand {
       @Option(names = "--release", required = true, description = "Helm's release.") String release,
       @Option(names = "--restore-from", description = "The Secret of a lost fleet.")
           @Nullable String lostSecret,
+      @Option(names = "--accept-older", description = FleetRestore.ACCEPT_OLDER)
+          boolean acceptOlder,
       @Mixin Target target)
       throws IOException, InterruptedException {
     FleetSecrets secrets = load(release, target);
     if (lostSecret != null) {
-      restoreCatalog(lostSecret, topology, secrets);
+      restoreCatalog(lostSecret, topology, secrets, acceptOlder);
     }
     FleetFile earlier = secrets.folder().read();
     FleetFile wanted = FleetFolder.revise(earlier, topology);
@@ -115,7 +118,8 @@ final class ChartCommand {
   }
 
   /** It does nothing once the release has a fleet of its own, so the value may stay set. */
-  private static void restoreCatalog(String lostSecret, Path topology, FleetSecrets secrets)
+  private static void restoreCatalog(
+      String lostSecret, Path topology, FleetSecrets secrets, boolean acceptOlder)
       throws IOException, InterruptedException {
     FleetFolder from = new FleetFolder(Files.createTempDirectory("lost"));
     secrets.copy(lostSecret, from);
@@ -130,7 +134,7 @@ final class ChartCommand {
       return;
     }
     checkArgument(lost != null, "the Secret %s has no %s", lostSecret, FleetFile.NAME);
-    secrets.folder().restore(topology, from.dir());
+    secrets.folder().restore(topology, from.dir(), acceptOlder);
     PrivateFiles.write(secrets.folder().dir().resolve(RESTORING), new byte[0]);
   }
 

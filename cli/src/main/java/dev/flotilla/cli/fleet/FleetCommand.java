@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.flotilla.cli.remote.ManagementClient;
 import dev.flotilla.cli.remote.Target;
+import dev.flotilla.cli.restore.FleetRestore;
 import dev.flotilla.cli.terminal.Wording;
 import dev.flotilla.fleet.Topology;
 import dev.flotilla.node.FleetFile;
@@ -79,10 +80,12 @@ public final class FleetCommand {
               required = true,
               paramLabel = "DIR",
               description = "A new folder, for the new fleet.")
-          Path dir)
+          Path dir,
+      @Option(names = "--accept-older", description = FleetRestore.ACCEPT_OLDER)
+          boolean acceptOlder)
       throws IOException {
     AdminPod.refuse();
-    announce(new FleetFolder(dir).restore(topology, from), dir);
+    announce(new FleetFolder(dir).restore(topology, from, acceptOlder), dir);
     System.out.printf(
         "And then: SSL_CERT_FILE=%s/ca.crt flotilla shard restore --accept-data-loss --dir %1$s%n",
         dir);

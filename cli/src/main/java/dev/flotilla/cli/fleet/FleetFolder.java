@@ -70,14 +70,16 @@ public record FleetFolder(Path dir) {
   }
 
   /** Writes a fleet that goes on from the backup of the one whose folder is {@code from}. */
-  FleetFile restore(Path topology, Path from) throws IOException {
+  FleetFile restore(Path topology, Path from, boolean acceptOlder) throws IOException {
     FleetFile fleet = read();
     FleetFile planned = fleet == null ? revise(null, topology) : fleet;
     String control = planned.topology().with(Role.CONTROL).getFirst().name();
     Path controlFolder = dir.resolve("nodes").resolve(control);
     if (fleet == null) {
       FleetFile lost = FleetFile.read(from.resolve(FleetFile.NAME));
-      fleet = FleetRestore.prepare(lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED));
+      fleet =
+          FleetRestore.prepare(
+              lost, planned, controlFolder.resolve(EmbeddedCatalog.RESTORED), acceptOlder);
       DeleteRecovery.planForFleet(lost, from, fleet, dir);
     } else {
       // An earlier run filled the store, and was cut short while it wrote the nodes' folders.

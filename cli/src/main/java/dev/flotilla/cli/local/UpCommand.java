@@ -107,6 +107,9 @@ public final class UpCommand implements Callable<Integer> {
       description = "Make this new cluster from the backup of the one whose fleet.json is in OLD.")
   private @Nullable Path restore;
 
+  @Option(names = "--accept-older", description = FleetRestore.ACCEPT_OLDER)
+  private boolean acceptOlder;
+
   @Option(
       names = "--limit",
       paramLabel = "NAME=VALUE",
@@ -157,7 +160,9 @@ public final class UpCommand implements Callable<Integer> {
       FleetFile fleet = configure(folder, lost);
       LocalCluster.checkPortsAreFree(fleet);
       if (lost != null) {
-        fleet = FleetRestore.prepare(lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE));
+        fleet =
+            FleetRestore.prepare(
+                lost, fleet, folder.path().resolve(EmbeddedCatalog.LIVE), acceptOlder);
         DeleteRecovery.planForFleet(lost, requireNonNull(restore), fleet, folder.path());
         PrivateFiles.write(unfinished, new byte[0]);
       }

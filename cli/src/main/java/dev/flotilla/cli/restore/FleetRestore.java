@@ -3,6 +3,8 @@ package dev.flotilla.cli.restore;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.flotilla.backup.archive.Backup;
+import dev.flotilla.backup.archive.CatalogEnd;
 import dev.flotilla.backup.restore.CatalogRestore;
 import dev.flotilla.control.store.JdbcCatalogStore;
 import dev.flotilla.fleet.Topology;
@@ -16,6 +18,9 @@ import java.util.List;
 
 /** The first step of a fleet's restore, which comes before any of its nodes starts. */
 public final class FleetRestore {
+  public static final String ACCEPT_OLDER =
+      "Restore though the backup of the catalog has lost its end.";
+
   /** Has the id of a new fleet that is not finished, to which its central store may be bound. */
   private static final String ATTEMPT = "restoring";
 
@@ -34,9 +39,13 @@ public final class FleetRestore {
    * Fills the central store of {@code fresh} from the backup of {@code lost}, and gives the fleet
    * that can go on from there. An embedded store is made as {@code embedded}.
    */
-  public static FleetFile prepare(FleetFile lost, FleetFile fresh, Path embedded)
-      throws IOException {
-    CatalogRestore catalog = new CatalogRestore(lost.requireBackup().open(lost.id()));
+  public static FleetFile prepare(
+      FleetFile lost, FleetFile fresh, Path embedded, boolean acceptOlder) throws IOException {
+    Backup backup = lost.requireBackup().open(lost.id());
+    CatalogRestore catalog = new CatalogRestore(backup);
+    if (!acceptOlder) {
+      new CatalogEnd(backup).check();
+    }
     List<String> lacking =
         catalog.nodes().stream()
             .filter(node -> !fresh.topology().nodes().contains(node))

@@ -78,6 +78,7 @@ public final class Verifier {
             new Verifier(
                 backup.shard(shard), backup.placesOf(shard), reached - LEFT_BEHIND.toMillis()));
       }
+      new CatalogEnd(backup).check();
     });
     return Stream.concat(Stream.of(catalog), shards.stream())
         .gather(Gatherers.mapConcurrent(AT_ONCE, Verifier::run))

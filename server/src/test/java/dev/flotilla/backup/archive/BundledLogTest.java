@@ -99,6 +99,16 @@ class BundledLogTest {
     assertThat(faults()).anyMatch(it -> it.contains("fails its checksum"));
   }
 
+  /** It leaves a pointer to a writer with no bundle, as the loss of that writer's bundles does. */
+  @Test
+  void aLeaderMayDieBeforeItsFirstBundle() {
+    log.settle(sections);
+    log.pointTo(WRITER, new Point(Point.position(2, 4), 50));
+
+    assertRestoresAll();
+    assertThat(faults()).isEmpty();
+  }
+
   @Test
   void aMissingBundleLeavesGap() {
     bundle();
