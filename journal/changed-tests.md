@@ -593,3 +593,5 @@ A tester who wrote none of them read these changes, and ran other scripts on rea
 | "brings two copies to the database that has taken their name" in `sync.test.ts` | **Weaker about cost.** The first copy syncs once more before its download is measured, since it now gets the whole database again. Every check of content is kept. |
 
 `WriteCostIT.aLifeAllocatesLittleBeyondItsPages` allows 302 KiB, where it allowed 300. At its best pass, a life allocated 305,571 bytes on 0.6.0, and 306,896 with the new counts of memory and checks of owners. That left 304 bytes to spare, and the test now has about its old margin.
+
+`ClusterDifferentialIT` sent a lone `PRAGMA foreign_keys = 0` over HTTP, which the new rule refuses. It now demands that refusal, and turns the keys on again on both sides. So it no longer compares writes with the keys off, as `DifferentialTest` still does.

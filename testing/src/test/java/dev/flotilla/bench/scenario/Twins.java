@@ -61,6 +61,13 @@ final class Twins implements AutoCloseable {
    * {@code mayQueue} is off, in which case it is not sent.
    */
   boolean run(String next, boolean mayQueue) throws SQLException {
+    if (next.equals("PRAGMA foreign_keys = 0") && !inTransaction()) {
+      // Over HTTP it is refused, and so are cascades until the wish is taken back.
+      Answer refusal = client.stream(baton, List.of(Sql.of(next)), false).join().value();
+      assertThat(refusal.results().getFirst()).isInstanceOf(Result.Failed.class);
+      baton = refusal.baton();
+      return run("PRAGMA foreign_keys = 1", false);
+    }
     sql = next;
     isTied |= next.startsWith("PRAGMA recursive_triggers =") || next.startsWith("CREATE TEMP ");
     Optional<Result> expected = runOnReference();
